@@ -29,6 +29,7 @@ from, and *early trials* are the measurements behind it.
 |---|---|
 | [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
+| [recruiting-witnesses](recruiting-witnesses.md) | Choosing witnesses among the workers that run |
 | [census](census.md) | Which reports a starting replica may count together, and the model of its guard |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
 | [repair](repair.md) | Replacing a silent journal node, leases to stop, and the model of replacements |

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -59,6 +60,8 @@ type Config struct {
 	View     *View
 	// Configured are the journal nodes that the node's configuration names, which may be newer than its disk.
 	Configured []model.NodeID
+	// Callers are the workers that the node knows as witnesses.
+	Callers *witness.Callers
 	// Elder is as in replica.Config.
 	Elder bool
 }
@@ -75,6 +78,8 @@ type Lane struct {
 	vitals  vitals
 	workers crew.Record
 	logged  workCount
+	// callers are those that the replica was last told of.
+	callers []model.NodeID
 	// standby is set in the control lane.
 	standby *control.Standby
 	// told are the checkpoints that the store of packs last heard of.
@@ -137,12 +142,17 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	replicas := logbook.NodeIDs(topology.Lanes[l.log.Lane].Replicas)
 	l.log.Raft.SetMembers(replicas)
 	l.log.Raft.SetPreferred(replicas[0])
-	l.log.Raft.SetWitnesses(witness.Of(topology, l.config.Configured), topology.Version)
+	l.nameWitnesses()
 	l.log.Raft.UseCouriers(cmp.Or(l.config.CourierBytesPerS, defaultCourierBytesPerS))
 	l.log.Raft.SetHeavy(l.config.HeavyBytesPerS)
 	if l.told != nil { // The store has started.
 		l.tellRoles()
 	}
+}
+
+func (l *Lane) nameWitnesses() {
+	l.callers = l.config.Callers.List()
+	l.log.Raft.SetWitnesses(witness.Of(l.log.Topology, slices.Concat(l.config.Configured, l.callers)), l.log.Topology.Version)
 }
 
 // announceTopology tells the relay, which tells every lane of the node.
@@ -175,11 +185,11 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	}
 	switch m := msg.(type) {
 	case *meshpb.Offer:
-		l.askers[from] = true
+		l.askers.add(from)
 		l.env.Send(from, l.notLeader(m.Id))
 	case *meshpb.WhoLeads, *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
 		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.GetTime, *meshpb.SetTopology:
-		l.askers[from] = true
+		l.askers.add(from)
 		l.env.Send(from, &meshpb.Leader{Node: uint32(l.log.Leader), Term: l.log.Raft.Term()})
 	}
 }
@@ -266,6 +276,9 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 
 // Flush implements actor.Actor.
 func (l *Lane) Flush() {
+	if !slices.Equal(l.callers, l.config.Callers.List()) {
+		l.nameWitnesses()
+	}
 	l.lead()
 	l.log.Raft.Flush()
 	l.syncRole()

@@ -50,6 +50,7 @@ func (l *Lane) beginTerm() {
 	if l.standby != nil {
 		l.leader.duties = l.standby.Lead(answers, writer, control.Settings{
 			Epoch: settings.Epoch, CheckpointEvery: settings.CheckpointEvery, Limits: settings.Limits, MemoryBytes: settings.MemoryBytes,
+			Witnesses: l.config.Callers,
 		})
 	} else {
 		l.leader.duties = newDataDuties(l, answers, writer)

@@ -28,7 +28,7 @@ func nodes(count int) (ids []model.NodeID) {
 func spawnWitness(n *simnet.Node, log *wal.Log) {
 	n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
 		all := convert(nodes(7), func(id model.NodeID) *journalpb.JournalNode { return &journalpb.JournalNode{Id: uint32(id)} })
-		return witness.New(env, n.Disk(), func() *journalpb.Topology { return &journalpb.Topology{Nodes: all} }).Beside(log)
+		return witness.New(env, n.Disk(), func() *journalpb.Topology { return &journalpb.Topology{Nodes: all} }).Beside(log, new(witness.Callers))
 	})
 }
 

@@ -35,6 +35,7 @@ type supervisor struct {
 	stranded gate.Commands
 
 	hosting    bool
+	callers    *witness.Callers
 	departures map[model.LaneID]departure
 }
 
@@ -42,10 +43,12 @@ type tick struct{}
 
 // Start is the start function of the node's actor at PortMain.
 func (n *Node) Start(env actor.Env) actor.Actor {
-	s := &supervisor{Node: n, env: env, relay: replies.NewRelay(env), departures: map[model.LaneID]departure{}}
+	s := &supervisor{Node: n, env: env, relay: replies.NewRelay(env), departures: map[model.LaneID]departure{}, callers: new(witness.Callers)}
 	n.run.Store(env.Rand().Uint64() ^ uint64(env.Now()) | 1)
 	wal.Start(env, n.log)
-	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log) })
+	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
+		return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log, s.callers)
+	})
 	s.adopt(n.Topology())
 	n.cfg.Lanes.Recovered = nil // A lane that starts here later has run since.
 	env.Send(env.Self(), tick{})
@@ -112,7 +115,7 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 		if slices.Contains(running, id) {
 			s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, topology)
 		} else if s.mayBeMember(id, config) {
-			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id), Configured: s.cfg.Configured}
+			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id), Configured: s.cfg.Configured, Callers: s.callers}
 			cfg.Elder = !config.Moved && slices.Contains(config.FoundingRuns, s.Run())
 			s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
 			running = append(running, id)

@@ -1,8 +1,10 @@
 // Package witness remembers, beyond a lane's own disks, that the lane has begun, how far it has
 // got and who its members are. Replicas that start together ask before they believe their disks.
 //
-// Every journal node is a witness, and so are a few workers. What one says has been true, so any
-// answer may be believed. It may be out of date, so none shows that nothing else has happened.
+// Every journal node is a witness. So are the first workers, and those that the control lane's leader recruits when too few of
+// them run. A worker that has witnessed anything goes on calling on every journal node, whatever their disks remember.
+//
+// What a witness says has been true, so any answer may be believed. It may be out of date, so none shows that nothing else has happened.
 package witness
 
 import (
@@ -18,7 +20,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
-	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -30,51 +31,12 @@ const (
 	spareName = "witness.spare"
 	roomBytes = 64 << 10
 
-	// workers is how many are witnesses. Each keeps a connection to every journal node.
-	workers = 5
-	// outsideAZone of them should be left when any zone is lost. More are taken for that.
-	outsideAZone = 3
-	tickEvery    = 500 * time.Millisecond
+	tickEvery = 500 * time.Millisecond
 	// callsPerTick is how many journal nodes a worker calls on, in turn, after its first round of all.
 	callsPerTick = 7
 	// saveEvery is how long mere progress may stay in memory. All else is saved at once.
 	saveEvery = 5 * time.Second
 )
-
-// Of lists the witnesses of a cluster: its journal nodes in service, among which may be
-// some that only the configuration names so far, and its first workers, which need not exist.
-func Of(topology *journalpb.Topology, configured []model.NodeID) []model.NodeID {
-	nodes := slices.Clone(configured)
-	for _, node := range topology.Nodes {
-		nodes = append(nodes, model.NodeID(node.Id))
-	}
-	gone := func(node model.NodeID) bool {
-		return slices.Contains(topology.Removed, uint32(node)) || slices.Contains(topology.Drained, uint32(node))
-	}
-	slices.Sort(nodes)
-	nodes = slices.DeleteFunc(slices.Compact(nodes), gone)
-	inZone := zones.Tally{}
-	for number, found := 1, 0; found < workers; number++ {
-		if node := model.NodeOf(model.Worker, number); !gone(node) {
-			nodes, found = append(nodes, node), found+1
-			inZone[zones.Of(topology, uint32(node))]++
-		}
-	}
-	// Workers are often numbered rack by rack, and an absence needs its witnesses just when a rack is down.
-	all := workers
-	for turn := 1; turn <= outsideAZone; turn++ {
-		for _, zone := range topology.Zones {
-			at := slices.IndexFunc(zone.Nodes, func(id uint32) bool {
-				return model.NodeID(id).Role() == model.Worker && !gone(model.NodeID(id)) && !slices.Contains(nodes, model.NodeID(id))
-			})
-			if at >= 0 && inZone[zone.Name] < turn && all-inZone.With("") < outsideAZone {
-				nodes, all = append(nodes, model.NodeID(zone.Nodes[at])), all+1
-				inZone[zone.Name]++
-			}
-		}
-	}
-	return nodes
-}
 
 // Merge returns all that two records say. Either may be nil, and neither is changed.
 func Merge(a, b *journalpb.LaneRecord) *journalpb.LaneRecord {
@@ -103,9 +65,12 @@ type Witness struct {
 	topology func() *journalpb.Topology
 	lanes    map[uint32]*journalpb.LaneRecord
 	log      *wal.Log
+	callers  *Callers
 
-	called int
-	asked  []question
+	// recruited says that some lane has addressed this run.
+	recruited bool
+	called    int
+	asked     []question
 	// dirty says that the file is behind, and unsaved that it could not be written.
 	dirty, unsaved bool
 	saveAt         time.Duration
@@ -123,7 +88,7 @@ type tick struct{}
 
 // New starts a witness from what the node's disk holds. topology returns the latest that the node knows.
 func New(env actor.Env, files disk.FS, topology func() *journalpb.Topology) *Witness {
-	w := &Witness{env: env, disk: files, topology: topology, lanes: map[uint32]*journalpb.LaneRecord{}}
+	w := &Witness{env: env, disk: files, topology: topology, lanes: map[uint32]*journalpb.LaneRecord{}, callers: new(Callers)}
 	if saved, err := load(files); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		env.Log().Warn("cannot read what this node has witnessed; the lanes' leaders will tell it again", "error", err)
 	} else if saved.GetLanes() != nil {
@@ -133,9 +98,9 @@ func New(env actor.Env, files disk.FS, topology func() *journalpb.Topology) *Wit
 	return w
 }
 
-// Beside makes a journal node's witness also say what the node's own log shows.
-func (w *Witness) Beside(log *wal.Log) *Witness {
-	w.log = log
+// Beside makes a journal node's witness also say what the node's own log shows, and keep the node's list of callers.
+func (w *Witness) Beside(log *wal.Log, callers *Callers) *Witness {
+	w.log, w.callers = log, callers
 	return w
 }
 
@@ -183,12 +148,18 @@ func (w *Witness) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Attest:
 		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
+			w.recruited = true
 			w.note(uint32(lane), m.Record)
 			if m.Run != 0 {
 				w.asked = append(w.asked, question{from, m.Run, m.Stamp})
 			}
 		}
+	case *meshpb.WitnessPresent:
+		if from.Node.Role() == model.Worker {
+			w.callers.hear(from.Node, w.env.Uptime())
+		}
 	case tick:
+		w.callers.expire(w.env.Uptime())
 		w.showPresence()
 		actor.OnBeat(w.env, tickEvery, tick{})
 	}
@@ -208,7 +179,7 @@ func (w *Witness) note(lane uint32, told *journalpb.LaneRecord) {
 
 func (w *Witness) showPresence() {
 	self, topology := w.env.Self().Node, w.topology()
-	if self.Role() != model.Worker || !slices.Contains(Of(topology, nil), self) {
+	if self.Role() != model.Worker || !w.recruited && len(w.lanes) == 0 && !slices.Contains(Of(topology, nil), self) {
 		return
 	}
 	calls := len(topology.Nodes)

@@ -49,11 +49,9 @@ type work struct {
 	lag       model.Epoch
 }
 
-// measureWork runs a cluster whose workers, journal nodes and jobs are all in proportion to its lanes.
-func measureWork(t *testing.T, lanes int) (w work) {
+func addJournalNodes(t *testing.T, net *simnet.Sim, count, lanes int) *journalpb.Topology {
 	t.Helper()
-	net := simnet.New(uint64(lanes))
-	nodes := make([]*journalpb.JournalNode, lanes+controlNodes)
+	nodes := make([]*journalpb.JournalNode, count)
 	for i := range nodes {
 		id := model.NodeOf(model.Journal, i+1)
 		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: id.String()}
@@ -68,15 +66,27 @@ func measureWork(t *testing.T, lanes int) (w work) {
 			n.Spawn(actor.PortMain, running.Start)
 		})
 	}
-	for i := range lanes * workersPerLane {
-		net.Add(model.NodeOf(model.Worker, i+1), func(n *simnet.Node) {
-			n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
-				return witness.New(env, n.Disk(), func() *journalpb.Topology { return topology })
-			})
-			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
-				return worker.New(env, worker.Config{Topology: topology, Disk: n.Disk()})
-			})
+	return topology
+}
+
+func addWorker(net *simnet.Sim, topology *journalpb.Topology, number int, zone string) {
+	net.Add(model.NodeOf(model.Worker, number), func(n *simnet.Node) {
+		n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
+			return witness.New(env, n.Disk(), func() *journalpb.Topology { return topology })
 		})
+		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
+			return worker.New(env, worker.Config{Topology: topology, Zone: zone, Disk: n.Disk()})
+		})
+	})
+}
+
+// measureWork runs a cluster whose workers, journal nodes and jobs are all in proportion to its lanes.
+func measureWork(t *testing.T, lanes int) (w work) {
+	t.Helper()
+	net := simnet.New(uint64(lanes))
+	topology := addJournalNodes(t, net, lanes+controlNodes, lanes)
+	for i := range lanes * workersPerLane {
+		addWorker(net, topology, i+1, "")
 	}
 	net.Add(clientNode, func(n *simnet.Node) {
 		n.Spawn(actor.PortGateway, func(env actor.Env) actor.Actor { return submitChatter(t, env, topology, lanes*jobsPerLane) })

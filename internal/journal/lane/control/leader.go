@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
 	"github.com/reprise-grid/reprise/internal/journal/lane/verify"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/fair"
 )
@@ -26,6 +27,7 @@ type Settings struct {
 	Epoch, CheckpointEvery time.Duration
 	Limits                 balance.Limits
 	MemoryBytes            int64
+	Witnesses              *witness.Callers
 }
 
 // Leader does the control lane's duties for one term. Its fields include what is proposed and not yet committed.
@@ -54,6 +56,8 @@ type Leader struct {
 	staff     staff
 	spreading spreading
 	intake    intake
+	// removalsTold says that the grid has been told of removed agents in this term.
+	removalsTold bool
 }
 
 // Lead begins a term. Offers are answered through answers.
@@ -62,7 +66,7 @@ func (s *Standby) Lead(answers actor.Env, writer *logbook.Writer, settings Setti
 	c := &Leader{
 		settings: settings, env: s.env, log: s.log, writer: writer, verifier: verify.New(s.log, writer), standby: s, pilot: s.clocks.Lead(),
 		topology: books.Topology, seal: books.Seal, checkpointTime: books.CheckpointTime,
-		chain: chain{epoch: books.Chained, hash: books.Hash, divergences: books.Divergences}, staff: staff{env: s.env, standby: s},
+		chain: chain{epoch: books.Chained, hash: books.Hash, divergences: books.Divergences}, staff: staff{env: s.env, standby: s, witnesses: settings.Witnesses},
 	}
 	c.intake = intake{log: s.log, writer: writer, standby: s, roster: &c.staff.roster, memoryBytes: settings.MemoryBytes, lanes: len(c.topology.GetLanes()) - 1}
 	c.desk = admission.New(answers, s.log, writer, &c.intake, settings.Epoch)
@@ -145,6 +149,9 @@ func (c *Leader) Tick() {
 	}
 	c.intake.tick(c.topology.Drained)
 	c.stateRoom()
+	if !c.removalsTold && c.writer.Switched() && c.log.Raft.Writable() {
+		c.tellRemovedAgents()
+	}
 	c.spreadLoad()
 }
 

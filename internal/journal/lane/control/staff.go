@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -18,6 +19,8 @@ const (
 	rosterTicks = int(2500 * time.Millisecond / logbook.TickEvery)
 	// goneTicks without word, a worker leaves the roster.
 	goneTicks = int(6 * time.Second / logbook.TickEvery)
+	// recruitTicks pass between two counts of the witnesses.
+	recruitTicks = int(500 * time.Millisecond / logbook.TickEvery)
 	// newForEpochs is how long after it was added a lane may still lack workers.
 	newForEpochs = 500
 )
@@ -30,11 +33,16 @@ type staff struct {
 	// rosterWait counts down the ticks before any worker is moved.
 	rosterWait int
 	unbalanced bool
+	witnesses  *witness.Callers
+	ticks      int
 }
 
 // tick reports whether the wait to hear from every worker has just ended.
 func (s *staff) tick(topology *journalpb.Topology, epoch model.Epoch) (heardAll bool) {
 	s.demoteSlowWorkers()
+	if s.ticks++; s.ticks >= rosterTicks && s.ticks%recruitTicks == 0 {
+		s.recruitWitnesses(topology)
+	}
 	s.unbalanced = s.roster.Age(goneTicks) || s.unbalanced
 	if s.rosterWait > 0 {
 		s.staffNewLanes(topology, epoch)
@@ -65,6 +73,17 @@ func (s *staff) enlist(node model.NodeID, m *meshpb.Enlist, topology *journalpb.
 		w.Holdings[holding.Owner] = int64(holding.Bytes)
 	}
 	s.sendRoster(w, topology)
+}
+
+// recruitWitnesses addresses the workers that are needed. Each then calls on every journal node, whose lanes keep it told.
+func (s *staff) recruitWitnesses(topology *journalpb.Topology) {
+	var running []witness.Candidate
+	for w := range s.roster.All() {
+		running = append(running, witness.Candidate{Node: w.Node, Zone: w.Zone})
+	}
+	for _, node := range witness.Recruits(topology, running, s.witnesses.List()) {
+		s.env.Send(actor.Addr{Node: node, Port: actor.PortWitness}, new(meshpb.Attest))
+	}
 }
 
 func (s *staff) sendRoster(w *placement.Enlisted, topology *journalpb.Topology) {

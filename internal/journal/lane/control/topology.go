@@ -10,8 +10,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// tellRemovedAgents names them all, so that those removed under earlier rules are freed when the rules change.
+// tellRemovedAgents names them all, at each change and once in a term, since a recovery or a restore removes agents too.
 func (c *Leader) tellRemovedAgents() {
+	c.removalsTold = true
 	agents := slices.DeleteFunc(slices.Clone(c.topology.Removed), func(id uint32) bool { return model.NodeID(id).Role() != model.Agent })
 	if len(agents) > 0 {
 		c.control(&journalpb.Control{Kind: &journalpb.Control_RemovedAgents{RemovedAgents: &journalpb.RemovedAgents{Nodes: agents}}})

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -35,6 +36,9 @@ type Enlisted struct {
 
 // Len returns the number of workers.
 func (r *Roster) Len() int { return len(r.workers) }
+
+// All yields the workers.
+func (r *Roster) All() iter.Seq[*Enlisted] { return slices.Values(r.workers) }
 
 // Enlist notes that a worker is alive, and reports whether it is new. A new one keeps its lanes for now.
 func (r *Roster) Enlist(node model.NodeID, lanes []uint32) (w *Enlisted, isNew bool) {

@@ -1156,7 +1156,7 @@ type Job struct {
 	// The number of data lanes at admission, which fixes the lane of each part.
 	Lanes     uint32 `protobuf:"varint,13,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	RequestId string `protobuf:"bytes,14,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The faults whose scope names this job.
+	// The last 256 faults whose scope names this job. A member also has those that its array had before its first member.
 	Faults []uint64 `protobuf:"varint,15,rep,packed,name=faults,proto3" json:"faults,omitempty"`
 	// What the job is waiting for, such as device time or the answer of a service.
 	WaitingFor string `protobuf:"bytes,16,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
@@ -1204,9 +1204,11 @@ type Job struct {
 	// It ended before the horizon, and was not on hold. Only this description is left: no log, source, replay or files.
 	Expired bool `protobuf:"varint,150,opt,name=expired,proto3" json:"expired,omitempty"`
 	// Set for an array that waits no more, and for a schedule.
-	Members       *Tally `protobuf:"bytes,145,opt,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members *Tally `protobuf:"bytes,145,opt,name=members,proto3" json:"members,omitempty"`
+	// For a member, the revision of its array or schedule whose changes it has. Since semantics 5.
+	ParentRevision uint64 `protobuf:"varint,146,opt,name=parent_revision,json=parentRevision,proto3" json:"parent_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1503,6 +1505,13 @@ func (x *Job) GetMembers() *Tally {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Job) GetParentRevision() uint64 {
+	if x != nil {
+		return x.ParentRevision
+	}
+	return 0
 }
 
 type DeviceUse struct {
@@ -2531,8 +2540,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xda\n" +
-	"\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\x84\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -2578,7 +2586,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"releasedBy\x12\x1a\n" +
 	"\bfiles_of\x18\x90\x01 \x01(\x04R\afilesOf\x12\x19\n" +
 	"\aexpired\x18\x96\x01 \x01(\bR\aexpired\x12,\n" +
-	"\amembers\x18\x91\x01 \x01(\v2\x11.reprise.v1.TallyR\amembers\"D\n" +
+	"\amembers\x18\x91\x01 \x01(\v2\x11.reprise.v1.TallyR\amembers\x12(\n" +
+	"\x0fparent_revision\x18\x92\x01 \x01(\x04R\x0eparentRevision\"D\n" +
 	"\tDeviceUse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1f\n" +
 	"\vsettings_id\x18\x02 \x01(\x06R\n" +

@@ -1,7 +1,10 @@
 package history
 
 import (
+	"slices"
 	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -16,21 +19,21 @@ const maxChanges, maxBulk = 1 << 17, 256 << 20
 // waits for the catalog, and wakes only a reader who waits. The zero value is ready.
 type Changes struct {
 	mu sync.Mutex
-	// held has every change after since.
+	// held has each epoch after since that has changed anything, and the latest.
 	since model.Epoch
-	held  Batch
-	// bulk is the size of the arguments, results and settings in it.
-	bulk int
+	held  []Batch
+	// count is that of the changes in it, and bulk is about their size.
+	count, bulk int
 	// grown exists while somebody waits, and is closed at the next seal.
 	grown chan struct{}
 }
 
-// Batch is the changes through a seal, oldest first.
+// Batch is the changes of an epoch.
 type Batch struct {
 	Seal   model.Seal
 	Jobs   []*reprisev1.Job
 	Faults []*reprisev1.Fault
-	// No change of a job follows one of its Amendments, as the grid has forgotten it.
+	// Amendments come after the Jobs.
 	Amendments []*journalpb.Amendment
 	Settings   []grid.Settings
 	LateHeirs  []*reprisev1.ScopeChange
@@ -41,30 +44,36 @@ func BatchOf(seal model.Seal, outcome *grid.Outcome) Batch {
 	return Batch{seal, outcome.Jobs, outcome.Faults, outcome.Amendments, outcome.Settings, outcome.LateHeirs}
 }
 
+func (b *Batch) count() int {
+	return len(b.Jobs) + len(b.Faults) + len(b.Amendments) + len(b.Settings) + len(b.LateHeirs)
+}
+
 // Restart says that the grid goes on from a checkpoint.
 func (c *Changes) Restart(epoch model.Epoch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.since, c.held, c.bulk = epoch, Batch{}, 0
+	c.since, c.held, c.count, c.bulk = epoch, nil, 0, 0
 }
 
 // Add takes the changes of the next epoch.
 func (c *Changes) Add(b Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.held.Jobs)+len(c.held.Faults)+len(c.held.Amendments)+len(c.held.LateHeirs) > maxChanges || c.bulk > maxBulk {
-		c.since, c.held, c.bulk = c.held.Seal.Epoch, Batch{}, 0
+	if last := len(c.held) - 1; c.count > maxChanges || c.bulk > maxBulk {
+		c.since, c.held, c.count, c.bulk = c.held[last].Seal.Epoch, nil, 0, 0
+	} else if last >= 0 && c.held[last].count() == 0 {
+		c.held = c.held[:last]
 	}
 	for _, job := range b.Jobs {
-		c.bulk += grid.Bulk(job)
+		c.bulk += proto.Size(job.Spec) + proto.Size(job.Result)
+	}
+	for _, amendment := range b.Amendments {
+		c.bulk += proto.Size(amendment)
 	}
 	for _, settings := range b.Settings {
 		c.bulk += len(settings.JSON)
 	}
-	c.held = Batch{
-		b.Seal, append(c.held.Jobs, b.Jobs...), append(c.held.Faults, b.Faults...),
-		append(c.held.Amendments, b.Amendments...), append(c.held.Settings, b.Settings...), append(c.held.LateHeirs, b.LateHeirs...),
-	}
+	c.held, c.count = append(c.held, b), c.count+b.count()
 	if c.grown != nil {
 		close(c.grown)
 		c.grown = nil
@@ -78,17 +87,16 @@ func (c *Changes) Since() model.Epoch {
 	return c.since
 }
 
-// Take returns the changes after an epoch, and perhaps some before it. It reports
-// false if there are none, or if they do not reach that far back. There is one reader.
-func (c *Changes) Take(after model.Epoch) (Batch, bool) {
+// Take returns the changes after an epoch, or none if they do not reach that far back. There is one reader.
+func (c *Changes) Take(after model.Epoch) []Batch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	b := c.held
-	if after < c.since || after >= b.Seal.Epoch {
-		return Batch{}, false
+	held := c.held
+	if after < c.since || len(held) == 0 {
+		return nil
 	}
-	c.since, c.held, c.bulk = b.Seal.Epoch, Batch{}, 0
-	return b, true
+	c.since, c.held, c.count, c.bulk = held[len(held)-1].Seal.Epoch, nil, 0, 0
+	return slices.DeleteFunc(held, func(b Batch) bool { return b.Seal.Epoch <= after })
 }
 
 // Grown returns a channel that is closed at the next Add.

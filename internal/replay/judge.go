@@ -117,6 +117,11 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 			return err
 		}
 	}
+	for _, job := range actual.Jobs {
+		if job.Parent != 0 && slices.Contains(job.Faults, j.faultID) { // The fault may list only its array.
+			j.excuse(job.Id, "heir")
+		}
+	}
 	for _, late := range actual.LateHeirs {
 		if late.Fault == j.faultID {
 			j.excuse(late.Job, "heir")

@@ -52,14 +52,15 @@ func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.Ame
 }
 
 func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
-	amended, err := g.amendOne(ctx, req)
+	amended, err := g.amendOne(ctx, req, 0)
 	if err == nil && !amended.Stale {
 		err = g.amendStudy(ctx, amended.Job, req, map[uint64]bool{})
 	}
 	return amended, err
 }
 
-func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
+// amendOne changes one job with its members. If it does so for the sake of a later job, it is stale once that one's change has been undone.
+func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, later uint64) (*reprisev1.AmendJobResponse, error) {
 	caller, named := access.CallerOf(ctx), len(req.SharedWith)+len(req.ReadableBy)+len(req.Unshare)
 	if err := firstInvalid(checkTags(req.Tags), checkNames("remove_tags", req.RemoveTags, access.CheckName),
 		checkReaders("shared_with", req.SharedWith), checkReaders("readable_by", req.ReadableBy), checkNames("unshare", req.Unshare, access.CheckUser)); err != nil {
@@ -74,7 +75,7 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest) 
 		return nil, err
 	}
 	// Another change may come between the look and the amendment. The job then has the revision that was saved, without its effect.
-	for saved := uint64(0); ; {
+	for saved := new(journalpb.Amendment); ; {
 		job, err := g.job(ctx, req.Job)
 		if err != nil {
 			return nil, err
@@ -88,50 +89,53 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest) 
 			return nil, err
 		}
 		next := amendmentOf(job, req)
-		stands := changesNothing(next, job)
+		// Members may differ from their parent, so only an amendment that has taken effect settles it for them.
+		stands := changesNothing(next, job) && (job.Members == nil || !g.coversMembers() || proto.Size(next.Cover.GetChange()) == 0 ||
+			saved.Revision != 0 && job.Revision >= saved.Revision && changesNothing(saved, job))
 		if stands || req.Revision != nil && *req.Revision != job.Revision {
 			job, err = g.withArgs(ctx, job, err)
 			return &reprisev1.AmendJobResponse{Job: job, Stale: !stands}, err
-		} else if job.Revision < saved {
+		} else if job.Revision < saved.Revision {
 			return nil, refuse(connect.CodeFailedPrecondition, "job %d was not changed, as the jobs and windows of %s fill their share of the grid's memory", job.Id, job.Owner)
+		} else if undone, err := g.undone(ctx, later, req); undone || err != nil {
+			return &reprisev1.AmendJobResponse{Job: job, Stale: true}, err
 		}
 		err = firstInvalid(checkAmendment(next))
-		if err = cmp.Or(err, g.door.spend(caller, controls, 0, proto.Size(next))); err == nil {
+		if err = cmp.Or(err, g.door.spend(caller, controls, costOf(next), proto.Size(next))); err == nil {
 			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}})
 		}
-		if saved = next.Revision; err != nil {
+		if saved = next; err != nil {
 			return nil, err
 		}
 	}
 }
 
 func changesNothing(next *journalpb.Amendment, job *reprisev1.Job) bool {
-	return proto.Equal(next, amendmentOf(job, new(reprisev1.AmendJobRequest)))
+	spec := job.Spec
+	return maps.Equal(next.Tags, spec.GetTags()) && next.Hold == spec.GetHold() &&
+		slices.Equal(grid.Without(next.SharedWith), grid.Without(spec.GetSharedWith())) && slices.Equal(grid.Without(next.ReadableBy), grid.Without(spec.GetReadableBy()))
+}
+
+// costOf returns how many more changes an amendment counts as. To find members, the grid looks through its jobs.
+func costOf(next *journalpb.Amendment) int {
+	const ofCover = 15
+	if next.Cover != nil {
+		return ofCover
+	}
+	return 0
 }
 
 func checkAmendment(next *journalpb.Amendment) error {
 	return cmp.Or(checkTags(next.Tags), atMost("the number of names to share with", max(len(next.SharedWith), len(next.ReadableBy)), maxNames))
 }
 
-// amendmentOf returns a job's next revision. A name that is given twice gets the lesser right.
+// amendmentOf returns a job's next revision, which covers any members that it has.
 func amendmentOf(job *reprisev1.Job, req *reprisev1.AmendJobRequest) *journalpb.Amendment {
-	without := func(names []string, others ...[]string) []string {
-		gone := slices.Concat(others...)
-		return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return slices.Contains(gone, name) })
+	next := grid.AmendmentOf(job, req)
+	if job.Spec.GetArray() != nil || job.Spec.GetSchedule() != nil {
+		next.Cover = &journalpb.Cover{Change: &reprisev1.AmendJobRequest{
+			Tags: req.Tags, RemoveTags: req.RemoveTags, SharedWith: req.SharedWith, ReadableBy: req.ReadableBy, Unshare: req.Unshare, Hold: req.Hold,
+		}}
 	}
-	spec, tags := job.Spec, map[string]string{}
-	maps.Copy(tags, spec.GetTags())
-	maps.Copy(tags, req.Tags)
-	for _, name := range req.RemoveTags {
-		delete(tags, name)
-	}
-	hold, endsFrom := spec.GetHold(), uint64(0)
-	if req.Hold != nil && *req.Hold != hold {
-		hold, endsFrom = !hold, max(job.StartEpoch, job.EndEpoch, 1)
-	}
-	return &journalpb.Amendment{
-		Job: job.Id, Revision: job.Revision + 1, Tags: tags, Hold: hold, EndsFrom: endsFrom,
-		SharedWith: without(slices.Concat(spec.GetSharedWith(), req.SharedWith), req.ReadableBy, req.Unshare),
-		ReadableBy: without(slices.Concat(without(spec.GetReadableBy(), req.SharedWith), req.ReadableBy), req.Unshare),
-	}
+	return next
 }

@@ -34,6 +34,8 @@ func (g *Grid) amend(a *journalpb.Amendment) reprisev1.Reason {
 		return reprisev1.Reason_REASON_MALFORMED
 	case !g.mayTurnHold(j, a):
 		return reprisev1.Reason_REASON_LATE
+	case a.Cover.GetChange() != nil && a.Job != 0:
+		return g.amendWithMembers(j, a)
 	case j == nil:
 		g.out.amendments = append(g.out.amendments, a)
 		return accepted
@@ -51,6 +53,12 @@ func (g *Grid) respecify(j *job, spec *reprisev1.JobSpec, revision uint64) repri
 	if !namesFit(spec.SharedWith) || !namesFit(spec.ReadableBy) || charge > 0 && j.open() && !g.findRoom(j.id, j.account, charge) {
 		return reprisev1.Reason_REASON_LIMIT
 	}
+	g.setSpec(j, spec, revision)
+	return accepted
+}
+
+func (g *Grid) setSpec(j *job, spec *reprisev1.JobSpec, revision uint64) {
+	charge := priceOf(spec) - priceOf(j.info.Spec)
 	g.preserveJob(j)
 	if j.open() {
 		j.account.add(charge)
@@ -61,12 +69,11 @@ func (g *Grid) respecify(j *job, spec *reprisev1.JobSpec, revision uint64) repri
 		}
 		j.weight, g.endedBytes = j.weight+charge, g.endedBytes+charge
 	}
-	if revision > 0 {
+	if revision > 0 && (j.info.Parent == 0 || !g.Rules().CoversMembers()) { // No member is submitted again.
 		j.info.AskedHash = AskedHash(j.info)
 	}
 	j.info.Spec, j.info.Revision = spec, revision
 	g.touchJob(j)
-	return accepted
 }
 
 func priceOfTags(tags map[string]string) int64 {

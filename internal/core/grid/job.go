@@ -197,6 +197,7 @@ func (j *job) snapshot() *reprisev1.Job {
 		AskedProject: i.AskedProject, Services: i.Services, SubmittedBy: i.SubmittedBy, CancelledBy: i.CancelledBy, UnusedOutcomes: i.UnusedOutcomes,
 		Revision: i.Revision, AskedHash: i.AskedHash, Devices: slices.Clip(i.Devices), DevicesOmitted: i.DevicesOmitted,
 		Unstarted: i.Unstarted, Parent: i.Parent, Index: i.Index, ReleasedBy: i.ReleasedBy, FilesOf: i.FilesOf, Members: i.Members,
+		ParentRevision: i.ParentRevision,
 	}
 }
 
@@ -369,6 +370,13 @@ func (j *job) firstTerminator() uint64 {
 	return j.terminatedBy[0]
 }
 
+// forgetJob leaves it to the caller to take the job out of the ended.
+func (g *Grid) forgetJob(j *job) {
+	g.jobs.Delete(j.id)
+	g.forgetFailures(j)
+	g.endedBytes -= j.weight
+}
+
 func (g *Grid) forgetJobs() {
 	for len(g.ended) > 0 {
 		j := g.ended[0]
@@ -377,9 +385,7 @@ func (g *Grid) forgetJobs() {
 		if age < minRetention && !burst || age < retention && g.endedBytes <= maxEndedBytes {
 			break
 		}
-		g.jobs.Delete(j.id)
-		g.forgetFailures(j)
-		g.endedBytes -= j.weight
+		g.forgetJob(j)
 		g.ended[0] = nil
 		g.ended = g.ended[1:]
 	}

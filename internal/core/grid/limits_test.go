@@ -133,7 +133,7 @@ func TestLoadNamesANewerFormat(t *testing.T) {
 	}
 }
 
-var notInEveryOutcome = []string{"expired", "waiting_for", "queue", "behind", "shown_state", "args_omitted", "result_omitted"}
+var notInEveryOutcome = []string{"expired", "waiting_for", "queue", "behind", "shown_state", "args_omitted", "result_omitted", "parent_revision"}
 
 func TestLargeArgumentsAreReportedOnceAndNotKept(t *testing.T) {
 	d, args := newDriver(), strings.Repeat("x", 100_000)

@@ -127,6 +127,7 @@ func (g *Grid) submissionOf(p *plan, id model.JobID) *journalpb.Submit {
 			spec.Seed += uint64(p.itemOf(id))
 		}
 	}
+	spec.SharedWith, spec.ReadableBy = p.spec().SharedWith, p.spec().ReadableBy // All members share the lists.
 	spec.Array, spec.Schedule, spec.ArgsJson = nil, nil, study.Merge(p.ArgsJson, item, study.Object(p.Plan.Given...))
 	s := &journalpb.Submit{Owner: info.Owner, Spec: spec, ProgramHash: info.ProgramHash, Author: info.SubmittedBy}
 	if stored, known := g.programs.Get(string(info.ProgramHash)); !known || stored.Program.GetFilename() != p.program.GetFilename() {
@@ -137,6 +138,9 @@ func (g *Grid) submissionOf(p *plan, id model.JobID) *journalpb.Submit {
 
 func (g *Grid) startMember(p *plan, id model.JobID, s *journalpb.Submit) {
 	j := g.newJob(id, s)
+	if g.Rules().CoversMembers() {
+		j.info.ParentRevision, j.info.Faults = p.job.info.Revision, slices.Clip(p.Faults)
+	}
 	if j.info.Parent = p.Job; s.Spec.Hosting != nil {
 		j.info.FilesOf = cmp.Or(p.Plan.FilesOf, p.Job)
 	}
@@ -153,7 +157,11 @@ func (g *Grid) startMember(p *plan, id model.JobID, s *journalpb.Submit) {
 		j.info.Index, p.Again = uint64(p.itemOf(id)), p.Again[1:]
 	}
 	g.launch(j, s)
-	g.bequeath(j, p.Faults...)
+	if g.Rules().CoversMembers() {
+		g.exposeMember(j)
+	} else {
+		g.bequeath(j, p.Faults...)
+	}
 	// The control lane's leader does not see this burst, so it cannot ask for a slow beginning.
 	if len(p.Running) > 1 && g.pressure.slowed.inForce(s.Owner, g.now()) == nil {
 		g.slow(0, newcomerMillicores, j.parts...)

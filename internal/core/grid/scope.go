@@ -105,6 +105,9 @@ func (g *Grid) expose(f *fault, j *job) {
 
 // nameFault adds a fault to those that a job lists, and passes it on to the plans that depend on the job.
 func (g *Grid) nameFault(id uint64, j *job) {
+	if j.info.Parent != 0 && g.Rules().CoversMembers() && slices.Contains(j.info.Faults, id) {
+		return // It has that one from its array.
+	}
 	g.preserveJob(j)
 	j.info.Faults = append(j.info.Faults[max(len(j.info.Faults)+1-maxJobFaults, 0):], id)
 	g.touchJob(j)

@@ -68,7 +68,7 @@ func (x WrongSend_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WrongSend_Kind.Descriptor instead.
 func (WrongSend_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // The body of a control input: something the outside world tells the grid.
@@ -1177,7 +1177,9 @@ type Amendment struct {
 	ReadableBy []string               `protobuf:"bytes,5,rep,name=readable_by,json=readableBy,proto3" json:"readable_by,omitempty"`
 	Hold       bool                   `protobuf:"varint,6,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Set if hold changes: an epoch no later than the job's end. A new hold counts only if the horizon is before that.
-	EndsFrom      uint64 `protobuf:"varint,7,opt,name=ends_from,json=endsFrom,proto3" json:"ends_from,omitempty"`
+	EndsFrom uint64 `protobuf:"varint,7,opt,name=ends_from,json=endsFrom,proto3" json:"ends_from,omitempty"`
+	// Set for an array or a schedule. Since semantics 5.
+	Cover         *Cover `protobuf:"bytes,8,opt,name=cover,proto3" json:"cover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1263,121 @@ func (x *Amendment) GetEndsFrom() uint64 {
 	return 0
 }
 
+func (x *Amendment) GetCover() *Cover {
+	if x != nil {
+		return x.Cover
+	}
+	return nil
+}
+
+// What an amendment does to each member of its job.
+type Cover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It names no job or revision.
+	Change *reprisev1.AmendJobRequest `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// The grid adds the amendment's revision, and the horizon at that time. A hold misses the members that had expired by then.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Horizon       uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cover) Reset() {
+	*x = Cover{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cover) ProtoMessage() {}
+
+func (x *Cover) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cover.ProtoReflect.Descriptor instead.
+func (*Cover) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Cover) GetChange() *reprisev1.AmendJobRequest {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Cover) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Cover) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+// Those of one job in the catalog, oldest first.
+type Covers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Covers        []*Cover               `protobuf:"bytes,1,rep,name=covers,proto3" json:"covers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Covers) Reset() {
+	*x = Covers{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Covers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Covers) ProtoMessage() {}
+
+func (x *Covers) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Covers.ProtoReflect.Descriptor instead.
+func (*Covers) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Covers) GetCovers() []*Cover {
+	if x != nil {
+		return x.Covers
+	}
+	return nil
+}
+
 // Moves the horizon forward to a checkpoint.
 type HorizonMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1275,7 +1392,7 @@ type HorizonMove struct {
 
 func (x *HorizonMove) Reset() {
 	*x = HorizonMove{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1404,7 @@ func (x *HorizonMove) String() string {
 func (*HorizonMove) ProtoMessage() {}
 
 func (x *HorizonMove) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1417,7 @@ func (x *HorizonMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HorizonMove.ProtoReflect.Descriptor instead.
 func (*HorizonMove) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HorizonMove) GetEpoch() uint64 {
@@ -1341,7 +1458,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1470,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1483,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Retention) GetPeriod() int64 {
@@ -1390,7 +1507,7 @@ type GridHorizon struct {
 
 func (x *GridHorizon) Reset() {
 	*x = GridHorizon{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1519,7 @@ func (x *GridHorizon) String() string {
 func (*GridHorizon) ProtoMessage() {}
 
 func (x *GridHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1532,7 @@ func (x *GridHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridHorizon.ProtoReflect.Descriptor instead.
 func (*GridHorizon) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridHorizon) GetAt() *HorizonMove {
@@ -1457,7 +1574,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1586,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1599,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -1510,7 +1627,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1639,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1652,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -1562,7 +1679,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1691,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1704,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -1614,7 +1731,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1743,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1756,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -1693,7 +1810,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1822,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1835,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -1750,7 +1867,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1879,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1892,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -1850,7 +1967,7 @@ type WrongSend struct {
 
 func (x *WrongSend) Reset() {
 	*x = WrongSend{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1979,7 @@ func (x *WrongSend) String() string {
 func (*WrongSend) ProtoMessage() {}
 
 func (x *WrongSend) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1992,7 @@ func (x *WrongSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongSend.ProtoReflect.Descriptor instead.
 func (*WrongSend) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WrongSend) GetKind() WrongSend_Kind {
@@ -1935,7 +2052,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2064,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2077,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Token) GetId() string {
@@ -2047,7 +2164,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2176,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2189,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Login) GetRevision() uint64 {
@@ -2131,7 +2248,7 @@ type LoginStep struct {
 
 func (x *LoginStep) Reset() {
 	*x = LoginStep{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2260,7 @@ func (x *LoginStep) String() string {
 func (*LoginStep) ProtoMessage() {}
 
 func (x *LoginStep) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2273,7 @@ func (x *LoginStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginStep.ProtoReflect.Descriptor instead.
 func (*LoginStep) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoginStep) GetToken() *Token {
@@ -2197,7 +2314,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2326,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2339,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Person) GetUser() string {
@@ -2273,7 +2390,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2402,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2415,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Quota) GetProject() string {
@@ -2343,7 +2460,7 @@ type Allotment struct {
 
 func (x *Allotment) Reset() {
 	*x = Allotment{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2472,7 @@ func (x *Allotment) String() string {
 func (*Allotment) ProtoMessage() {}
 
 func (x *Allotment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2485,7 @@ func (x *Allotment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allotment.ProtoReflect.Descriptor instead.
 func (*Allotment) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Allotment) GetName() string {
@@ -2404,7 +2521,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2533,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2546,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -2471,7 +2588,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2600,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2660,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2672,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2783,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\xbd\r\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x15reprise/v1/runs.proto\x1a\x16reprise/v1/types.proto\"\xbd\r\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -2769,7 +2886,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	" \x01(\x04R\x04rank\x12,\n" +
 	"\afailure\x18\v \x01(\x0e2\x12.reprise.v1.ReasonR\afailure\x12\x18\n" +
 	"\abooking\x18\f \x01(\bR\abooking\x12\x16\n" +
-	"\x06stream\x18\r \x01(\x04R\x06stream\"\xa2\x02\n" +
+	"\x06stream\x18\r \x01(\x04R\x06stream\"\xd3\x02\n" +
 	"\tAmendment\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12;\n" +
@@ -2779,10 +2896,17 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\vreadable_by\x18\x05 \x03(\tR\n" +
 	"readableBy\x12\x12\n" +
 	"\x04hold\x18\x06 \x01(\bR\x04hold\x12\x1b\n" +
-	"\tends_from\x18\a \x01(\x04R\bendsFrom\x1a7\n" +
+	"\tends_from\x18\a \x01(\x04R\bendsFrom\x12/\n" +
+	"\x05cover\x18\b \x01(\v2\x19.reprise.journal.v1.CoverR\x05cover\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"n\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
+	"\x05Cover\x123\n" +
+	"\x06change\x18\x01 \x01(\v2\x1b.reprise.v1.AmendJobRequestR\x06change\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\";\n" +
+	"\x06Covers\x121\n" +
+	"\x06covers\x18\x01 \x03(\v2\x19.reprise.journal.v1.CoverR\x06covers\"n\n" +
 	"\vHorizonMove\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x12\n" +
@@ -2896,93 +3020,99 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
-	(WrongSend_Kind)(0),       // 0: reprise.journal.v1.WrongSend.Kind
-	(*Control)(nil),           // 1: reprise.journal.v1.Control
-	(*Overload)(nil),          // 2: reprise.journal.v1.Overload
-	(*Loss)(nil),              // 3: reprise.journal.v1.Loss
-	(*Steer)(nil),             // 4: reprise.journal.v1.Steer
-	(*Shed)(nil),              // 5: reprise.journal.v1.Shed
-	(*Program)(nil),           // 6: reprise.journal.v1.Program
-	(*Submit)(nil),            // 7: reprise.journal.v1.Submit
-	(*Loan)(nil),              // 8: reprise.journal.v1.Loan
-	(*Amendment)(nil),         // 9: reprise.journal.v1.Amendment
-	(*HorizonMove)(nil),       // 10: reprise.journal.v1.HorizonMove
-	(*Retention)(nil),         // 11: reprise.journal.v1.Retention
-	(*GridHorizon)(nil),       // 12: reprise.journal.v1.GridHorizon
-	(*Share)(nil),             // 13: reprise.journal.v1.Share
-	(*AgentStart)(nil),        // 14: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),     // 15: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),       // 16: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),         // 17: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),        // 18: reprise.journal.v1.Divergence
-	(*WrongSend)(nil),         // 19: reprise.journal.v1.WrongSend
-	(*Token)(nil),             // 20: reprise.journal.v1.Token
-	(*Login)(nil),             // 21: reprise.journal.v1.Login
-	(*LoginStep)(nil),         // 22: reprise.journal.v1.LoginStep
-	(*Person)(nil),            // 23: reprise.journal.v1.Person
-	(*Quota)(nil),             // 24: reprise.journal.v1.Quota
-	(*Allotment)(nil),         // 25: reprise.journal.v1.Allotment
-	(*Maintenance)(nil),       // 26: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),  // 27: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),      // 28: reprise.journal.v1.Loan.Outcome
-	nil,                       // 29: reprise.journal.v1.Amendment.TagsEntry
-	(*Heard)(nil),             // 30: reprise.journal.v1.Heard
-	(*RunnerReport)(nil),      // 31: reprise.journal.v1.RunnerReport
-	(*reprisev1.Author)(nil),  // 32: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 33: reprise.v1.JobSpec
-	(*Plan)(nil),              // 34: reprise.journal.v1.Plan
-	(*reprisev1.Device)(nil),  // 35: reprise.v1.Device
-	(reprisev1.Reason)(0),     // 36: reprise.v1.Reason
-	(reprisev1.Domain)(0),     // 37: reprise.v1.Domain
+	(WrongSend_Kind)(0),               // 0: reprise.journal.v1.WrongSend.Kind
+	(*Control)(nil),                   // 1: reprise.journal.v1.Control
+	(*Overload)(nil),                  // 2: reprise.journal.v1.Overload
+	(*Loss)(nil),                      // 3: reprise.journal.v1.Loss
+	(*Steer)(nil),                     // 4: reprise.journal.v1.Steer
+	(*Shed)(nil),                      // 5: reprise.journal.v1.Shed
+	(*Program)(nil),                   // 6: reprise.journal.v1.Program
+	(*Submit)(nil),                    // 7: reprise.journal.v1.Submit
+	(*Loan)(nil),                      // 8: reprise.journal.v1.Loan
+	(*Amendment)(nil),                 // 9: reprise.journal.v1.Amendment
+	(*Cover)(nil),                     // 10: reprise.journal.v1.Cover
+	(*Covers)(nil),                    // 11: reprise.journal.v1.Covers
+	(*HorizonMove)(nil),               // 12: reprise.journal.v1.HorizonMove
+	(*Retention)(nil),                 // 13: reprise.journal.v1.Retention
+	(*GridHorizon)(nil),               // 14: reprise.journal.v1.GridHorizon
+	(*Share)(nil),                     // 15: reprise.journal.v1.Share
+	(*AgentStart)(nil),                // 16: reprise.journal.v1.AgentStart
+	(*RemovedAgents)(nil),             // 17: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),               // 18: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),                 // 19: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),                // 20: reprise.journal.v1.Divergence
+	(*WrongSend)(nil),                 // 21: reprise.journal.v1.WrongSend
+	(*Token)(nil),                     // 22: reprise.journal.v1.Token
+	(*Login)(nil),                     // 23: reprise.journal.v1.Login
+	(*LoginStep)(nil),                 // 24: reprise.journal.v1.LoginStep
+	(*Person)(nil),                    // 25: reprise.journal.v1.Person
+	(*Quota)(nil),                     // 26: reprise.journal.v1.Quota
+	(*Allotment)(nil),                 // 27: reprise.journal.v1.Allotment
+	(*Maintenance)(nil),               // 28: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),          // 29: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),              // 30: reprise.journal.v1.Loan.Outcome
+	nil,                               // 31: reprise.journal.v1.Amendment.TagsEntry
+	(*Heard)(nil),                     // 32: reprise.journal.v1.Heard
+	(*RunnerReport)(nil),              // 33: reprise.journal.v1.RunnerReport
+	(*reprisev1.Author)(nil),          // 34: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil),         // 35: reprise.v1.JobSpec
+	(*Plan)(nil),                      // 36: reprise.journal.v1.Plan
+	(*reprisev1.AmendJobRequest)(nil), // 37: reprise.v1.AmendJobRequest
+	(*reprisev1.Device)(nil),          // 38: reprise.v1.Device
+	(reprisev1.Reason)(0),             // 39: reprise.v1.Reason
+	(reprisev1.Domain)(0),             // 40: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	13, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	14, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	16, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	17, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	18, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	20, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	24, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	26, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	15, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	16, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	18, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	19, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	20, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	22, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	26, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	28, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	15, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	30, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	17, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	32, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	25, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
-	31, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
+	27, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
+	33, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
 	9,  // 17: reprise.journal.v1.Control.amendment:type_name -> reprise.journal.v1.Amendment
-	10, // 18: reprise.journal.v1.Control.horizon:type_name -> reprise.journal.v1.HorizonMove
-	11, // 19: reprise.journal.v1.Control.retention:type_name -> reprise.journal.v1.Retention
-	22, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
-	32, // 21: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	27, // 22: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	33, // 23: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	12, // 18: reprise.journal.v1.Control.horizon:type_name -> reprise.journal.v1.HorizonMove
+	13, // 19: reprise.journal.v1.Control.retention:type_name -> reprise.journal.v1.Retention
+	24, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
+	34, // 21: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	29, // 22: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	35, // 23: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
 	6,  // 24: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
 	8,  // 25: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	32, // 26: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	34, // 27: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
-	28, // 28: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	29, // 29: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
-	10, // 30: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
-	35, // 31: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	36, // 32: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	19, // 33: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 34: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	21, // 35: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
-	20, // 36: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
-	23, // 37: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
-	37, // 38: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	36, // 39: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 26: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	36, // 27: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
+	30, // 28: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	31, // 29: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	10, // 30: reprise.journal.v1.Amendment.cover:type_name -> reprise.journal.v1.Cover
+	37, // 31: reprise.journal.v1.Cover.change:type_name -> reprise.v1.AmendJobRequest
+	10, // 32: reprise.journal.v1.Covers.covers:type_name -> reprise.journal.v1.Cover
+	12, // 33: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
+	38, // 34: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	39, // 35: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	21, // 36: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 37: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	23, // 38: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	22, // 39: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	25, // 40: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	40, // 41: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	39, // 42: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -3032,7 +3162,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

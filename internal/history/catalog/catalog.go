@@ -4,6 +4,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -218,26 +219,34 @@ func (c *Catalog) derived(seal model.Seal, outcome *grid.Outcome) error {
 }
 
 // takeLiveInSteps lets readers in between the steps, since an outage changes very many jobs and submissions wait for answers.
-// It is called with the lock held, like the four methods after it.
+// It is called with the lock held, like the five methods after it.
 func (c *Catalog) takeLiveInSteps() {
-	batch, ok := c.live.Take(c.seal.Epoch)
-	if !ok {
+	batches := c.live.Take(c.seal.Epoch)
+	if len(batches) == 0 {
 		return
 	}
-	for c.busy = true; len(batch.Jobs) > stepJobs; batch.Jobs = batch.Jobs[stepJobs:] {
-		c.note(history.Batch{Seal: c.seal, Jobs: batch.Jobs[:stepJobs]})
-		c.mu.Unlock()
-		c.mu.Lock() //nolint:staticcheck // Unlock has let in the readers that were waiting.
+	c.busy = true
+	for _, batch := range batches {
+		for ; len(batch.Jobs) > stepJobs; batch.Jobs = batch.Jobs[stepJobs:] {
+			c.step(history.Batch{Seal: c.seal, Jobs: batch.Jobs[:stepJobs]})
+		}
+		c.step(batch)
 	}
 	c.busy = false
+	c.wake()
+}
+
+func (c *Catalog) step(batch history.Batch) {
 	c.note(batch)
+	c.mu.Unlock()
+	c.mu.Lock() //nolint:staticcheck // Unlock has let in the readers that were waiting.
 }
 
 func (c *Catalog) takeLive() {
 	if c.store == nil || c.deriving || c.busy {
 		return
 	}
-	if batch, ok := c.live.Take(c.seal.Epoch); ok {
+	for _, batch := range c.live.Take(c.seal.Epoch) {
 		c.note(batch)
 	}
 }
@@ -299,14 +308,12 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 			c.mu.Unlock()
 			c.mu.RLock()
 		}
-		if c.store != nil && c.seal.Epoch >= max(atLeast, 1) {
-			if answer, sound := c.answer(query); sound {
-				defer c.mu.RUnlock()
-				return answer, c.store.lostWith(query, answer)
-			}
-		}
 		changed, sealed := c.changed, c.seal.Time
-		c.mu.RUnlock()
+		if c.store == nil || c.seal.Epoch < max(atLeast, 1) {
+			c.mu.RUnlock()
+		} else if answer, err := c.answer(ctx, query); !errors.Is(err, history.ErrBehind) {
+			return answer, err
+		}
 		if giveUp == nil {
 			giveUp = time.After(history.Patience(sealed))
 		}
@@ -321,12 +328,25 @@ func (c *Catalog) Query(ctx context.Context, query *journalpb.Query, atLeast mod
 	}
 }
 
-// answer has the catalog built again if it meets damage.
-func (c *Catalog) answer(query *journalpb.Query) (_ *journalpb.Answer, sound bool) {
-	answer := &journalpb.Answer{Epoch: uint64(c.seal.Epoch), Time: int64(c.seal.Time)}
-	v := &view{store: c.store, err: c.store.unsound}
-	if v.answer(query, answer); v.err != nil {
-		c.abandon(v.err)
+// answer is called with the read lock, and gives it up: for a list, before it begins. It has the catalog built again if it meets damage.
+func (c *Catalog) answer(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
+	answer, abandon := &journalpb.Answer{Epoch: uint64(c.seal.Epoch), Time: int64(c.seal.Time)}, c.abandon
+	v := &view{store: c.store, err: c.store.unsound, unwanted: ctx.Err}
+	switch query.GetKind().(type) {
+	case *journalpb.Query_Jobs, *journalpb.Query_Faults:
+		v.store = c.store.snapshot(grid.NamesOf(cmp.Or(query.Viewer, query.GetJobs().GetOwner()), query.Projects))
+		c.mu.RUnlock()
+		defer v.Close()
+	default:
+		defer c.mu.RUnlock()
 	}
-	return answer, v.err == nil && !v.unmended
+	switch v.answer(query, answer); {
+	case v.err != nil && errors.Is(v.err, ctx.Err()):
+		return nil, v.err
+	case v.err != nil:
+		abandon(v.err)
+	case !v.unmended:
+		return answer, v.lostWith(query, answer)
+	}
+	return nil, history.ErrBehind
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/tidwall/btree"
 
@@ -15,6 +16,8 @@ type liveJobs struct {
 	all btree.Map[uint64, *reprisev1.Job]
 	// of holds their ids by reader.
 	of map[string]*btree.Set[uint64]
+	// copying is held to copy a tree, which changes nothing that its readers look at.
+	copying sync.Mutex
 }
 
 func ended(job *reprisev1.Job) bool { return job.State >= reprisev1.JobState_JOB_STATE_SUCCEEDED }

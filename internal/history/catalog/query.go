@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -80,14 +78,18 @@ func (v *view) listJobs(viewer string, request *reprisev1.ListJobsRequest, answe
 		}
 		return page.Add(job, request.GetLimit()) && settingsBytes < detailedBytes
 	}
+	searches := len(request.GetWhere()) > 0 || request.GetDetails()
 	switch reader := cmp.Or(viewer, owner); {
-	case len(request.GetWhere()) > 0 || request.GetDetails():
-		query, _ := search.Parse(request.Where, time.Unix(0, answer.Time)) // The gateway has checked it. A bad one finds nothing.
+	case searches || reader != owner && v.sharesAnyStudy(reader):
+		query, _ := search.Parse(request.GetWhere(), time.Unix(0, answer.Time)) // The gateway has checked it. A bad one finds nothing.
 		found := query.In(v)
 		if reader != "" {
-			found.ReadBy(grid.NamesOf(reader, v.projects))
+			found.ReadBy(grid.NamesOf(reader, v.projects), func(study uint64) bool { return v.sharesStudy(study, reader) })
 		}
-		answer.NextBefore = v.search(found, request.Before, request.LiveOnly, add)
+		answer.NextBefore = v.search(found, request.GetBefore(), request.GetLiveOnly(), add)
+		for !searches && answer.NextBefore != 0 {
+			answer.NextBefore = v.search(found, answer.NextBefore, request.GetLiveOnly(), add)
+		}
 	case request.GetLiveOnly():
 		v.live.descend(reader, v.projects, request.GetBefore()-1, add)
 	default:
@@ -118,51 +120,4 @@ func (v *view) addSettings(job *reprisev1.Job, answer *journalpb.Answer) (bytes 
 		}
 	}
 	return bytes
-}
-
-func (v *view) listFaults(viewer string, request *reprisev1.ListFaultsRequest) []*reprisev1.Fault {
-	visible := func(id uint64) bool {
-		job := v.job(id)
-		return job != nil && grid.Visible(job, viewer, v.projects...)
-	}
-	job := request.GetJob()
-	if job != 0 && !visible(job) {
-		return nil
-	}
-	tables, unsaved := []uint64{faultsTable}, slices.Collect(maps.Keys(v.faults))
-	if job != 0 {
-		tables[0] = faultsOfJob(job)
-	} else if viewer != "" {
-		tables, unsaved = v.tablesOf(viewer, faultsOf), append(unsaved, v.newlyShared(viewer)...)
-	}
-	ids := v.descendingAll(tables, unsaved, request.GetBefore())
-	if request.GetFault() != 0 {
-		ids = maps.All(map[uint64][]byte{request.GetFault(): nil})
-	}
-	var page grid.Page[*reprisev1.Fault]
-	for id := range ids {
-		fault := v.Fault(id)
-		if fault == nil || job != 0 && !slices.Contains(scope(fault), job) {
-			continue
-		}
-		if viewer != "" {
-			fault = grid.RedactFault(fault, visible)
-		}
-		if fault != nil && !page.Add(fault, request.GetLimit()) {
-			break
-		}
-	}
-	return page.Items
-}
-
-// newlyShared returns the saved faults of jobs that may have been shared with a reader since the last save.
-func (v *view) newlyShared(reader string) (faults []uint64) {
-	for job := range v.reshared {
-		if grid.Visible(v.jobs[job], reader, v.projects...) {
-			for id := range v.descending(faultsOfJob(job), nil, 0) {
-				faults = append(faults, id)
-			}
-		}
-	}
-	return faults
 }

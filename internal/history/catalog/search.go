@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// searchTurn is how long one question may search. The catalog takes no changes meanwhile, and submissions may wait for those.
+	// searchTurn is how long one question may search.
 	searchTurn = 25 * time.Millisecond
-	// rowsAhead is how many rows of a table a search reads at a time.
+	// rowsAhead is how many rows of a table are read at a time. It is a power of two.
 	rowsAhead = 32
 )
 
@@ -84,7 +84,7 @@ func (s *scanner) nextChunk(high uint64, liveOnly bool) (number uint64, recent s
 func (v *view) search(found *search.Search, before uint64, liveOnly bool, yield func(*reprisev1.Job) bool) (next uint64) {
 	deadline := time.Now().Add(searchTurn)
 	s := &scanner{v, map[uint64][]runs.Row{}, map[uint64]bool{}, map[string]uint64{}, slices.Sorted(maps.Keys(v.jobs))}
-	for high := before - 1; high > 0 && v.err == nil; {
+	for high := before - 1; high > 0 && v.goesOn(); {
 		number, candidates := s.nextChunk(high, liveOnly)
 		if number == 0 {
 			break

@@ -36,21 +36,27 @@ const (
 	searchableTable
 	// mendedTable has one row, unless the catalog is from a release that erased results.
 	mendedTable
+	// coversTable has the changes to the members of each array and schedule.
+	coversTable
 )
 
 // listedBytes is the largest job that its owner's index repeats, so that a listing reads it in passing.
 const listedBytes = 2 << 10
 
+// rowBytes is about what a row takes during a save, besides its value.
+const rowBytes = 128
+
 func index(kind, name string) uint64 { return model.Checksum([]byte(kind+"\x00"+name)) | 1<<63 }
 
 // jobsOf indexes the jobs that a researcher owns or that were ever shared with them, and faultsOf those jobs' faults.
+// Others' members, and the faults of others' studies, are reached through studiesOf.
 func jobsOf(reader string) uint64   { return index("jobs", reader) }
 func faultsOf(reader string) uint64 { return index("faults", reader) }
 
 // submittedAs indexes the jobs of one request id.
 func submittedAs(owner, requestID string) uint64 { return index("request", owner+"\x00"+requestID) }
 
-// faultsOfJob indexes the faults whose scope names a job.
+// faultsOfJob indexes the faults whose scope names a job or one of its members.
 func faultsOfJob(job uint64) uint64 { return job | 1<<62 }
 
 // Delete removes a catalog's files. It must not be running.
@@ -70,7 +76,7 @@ type store struct {
 
 	jobs   map[uint64]*reprisev1.Job
 	faults map[uint64]*reprisev1.Fault
-	// bulk holds rows of argsTable, resultsTable and settingsTable, and bulkBytes is their size.
+	// bulk holds rows that are ready to be written, and bulkBytes is about the size of those and of the jobs'.
 	bulk      map[runs.Key][]byte
 	bulkBytes int
 	// requests holds the rows of submittedAs that jobs will add.
@@ -110,7 +116,7 @@ func openStore(fs disk.FS) (*store, error) {
 	for ids, id := v.value(runs.Key{Table: liveTable}), uint64(0); len(ids) > 0 && v.err == nil; {
 		step, n := binary.Uvarint(ids)
 		id, ids = id+step, ids[n:]
-		if job := v.job(id); job != nil {
+		if job := v.row(id, nil); job != nil {
 			s.live.note(job)
 		}
 	}
@@ -127,7 +133,7 @@ func openStore(fs disk.FS) (*store, error) {
 type abridged reprisev1.Job
 
 func (s *store) keep(key runs.Key, value []byte) {
-	s.bulk[key], s.bulkBytes = value, s.bulkBytes+len(value)
+	s.bulk[key], s.bulkBytes = value, s.bulkBytes+rowBytes+len(value)
 }
 
 // noteJob takes a job's new state from the grid, which gives large arguments only with the first.
@@ -153,12 +159,13 @@ func (s *store) stored(id uint64) *abridged {
 }
 
 func (s *store) put(short *abridged) {
-	job := (*reprisev1.Job)(short)
+	job := s.encircled((*reprisev1.Job)(short))
 	if s.jobs[job.Id] == nil {
+		s.bulkBytes += proto.Size(job.Spec) + rowBytes*(len(job.Spec.GetSharedWith())+len(job.Spec.GetReadableBy()))
 		table := submittedAs(job.Owner, job.RequestId)
 		s.requests[table] = append(s.requests[table], job.Id)
 	}
-	if len(job.Faults) > 0 && len(grid.Readers(job)) > 1 {
+	if len(job.Faults) > 0 && studyOf(job) == 0 && len(grid.Readers(job)) > 1 {
 		// A job that is live and was not is new, and so are its faults' entries for it.
 		if earlier, wasLive := s.live.all.Get(job.Id); wasLive && !slices.Equal(grid.Readers(job), grid.Readers(earlier)) || !wasLive && ended(job) {
 			s.reshared[job.Id] = true
@@ -174,8 +181,11 @@ func (s *store) noteSettings(settings grid.Settings) {
 	}
 }
 
-// amend changes a job that the grid has forgotten.
+// amend changes a job that the grid has forgotten, and any members that it has.
 func (s *store) amend(a *journalpb.Amendment) {
+	if a.Cover.GetChange() != nil {
+		s.cover(a.Job, a.Cover)
+	}
 	short := s.stored(a.Job)
 	if short == nil {
 		return
@@ -209,15 +219,7 @@ func (s *store) save(seal model.Seal) error {
 			rows[runs.Key{Table: jobsOf(job.Owner), ID: id}] = encoded
 		}
 	}
-	for id, fault := range s.faults {
-		rows[runs.Key{Table: faultsTable, ID: id}] = model.Marshal(fault)
-		for _, job := range scopeBeyond(fault, s.indexed[id]) {
-			rows[runs.Key{Table: faultsOfJob(job), ID: id}] = nil
-			for _, reader := range grid.Readers(v.job(job)) {
-				rows[runs.Key{Table: faultsOf(reader), ID: id}] = nil
-			}
-		}
-	}
+	v.addFaults(rows)
 	if len(s.jobs)+len(s.bulk) > 0 {
 		rows[runs.Key{Table: liveTable}] = s.live.encodeIDs()
 	}
@@ -242,11 +244,10 @@ func (s *store) forgetSaved() {
 		s.indexed[id] = scopeSize{len(fault.Affected), len(fault.Joined), len(fault.Heirs)}
 	}
 	s.mending.saved = s.mending.saved || s.bulk[mendedKey] != nil
-	clear(s.jobs)
+	// A map that is cleared keeps its size, which each snapshot would copy.
+	s.jobs, s.faults, s.bulk = map[uint64]*reprisev1.Job{}, map[uint64]*reprisev1.Fault{}, map[runs.Key][]byte{}
 	clear(s.requests)
 	clear(s.reshared)
-	clear(s.faults)
-	clear(s.bulk)
 	s.bulkBytes = 0
 }
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 )
 
@@ -22,10 +23,38 @@ type view struct {
 	unmended bool
 	// projects are those of the researcher who asks.
 	projects []string
+	// unwanted, if it is set, returns an error once they have left.
+	unwanted func() error
+
+	// These only spare it reads.
+	covers  map[uint64][]*journalpb.Cover
+	circles map[runs.Key]*journalpb.Amendment
+	nearby  map[runs.Key][]runs.Row
+}
+
+// goesOn reports whether there is a point in reading more.
+func (v *view) goesOn() bool {
+	if v.err == nil && v.unwanted != nil {
+		v.err = v.unwanted()
+	}
+	return v.err == nil
+}
+
+// remember returns what a small cache has for a key, or else finds it.
+func remember[K comparable, V any](cache *map[K]V, key K, find func() V) V {
+	const most = 256
+	found, known := (*cache)[key]
+	if !known {
+		if found = find(); *cache == nil || len(*cache) == most {
+			*cache = map[K]V{}
+		}
+		(*cache)[key] = found
+	}
+	return found
 }
 
 func (v *view) value(key runs.Key) (value []byte) {
-	if value = v.bulk[key]; value == nil && v.err == nil {
+	if value = v.bulk[key]; value == nil && v.goesOn() {
 		value, v.err = v.Get(key)
 	}
 	return value
@@ -47,16 +76,61 @@ func load[M any, P interface {
 	return msg
 }
 
+// loadAmongMany is load from the files, for one who will want the neighbouring rows too.
+func loadAmongMany[M any, P interface {
+	*M
+	proto.Message
+}](v *view, key runs.Key) P {
+	const most = 4
+	if !v.goesOn() {
+		return nil
+	}
+	first := runs.Key{Table: key.Table, ID: key.ID | (rowsAhead - 1)}
+	if _, known := v.nearby[first]; !known && len(v.nearby) >= most {
+		clear(v.nearby)
+	}
+	for _, row := range remember(&v.nearby, first, func() (rows []runs.Row) {
+		rows, v.err = v.Between(first, key.ID&^(rowsAhead-1))
+		return rows
+	}) {
+		if row.ID == key.ID {
+			return load[M, P](v, key, row.Value)
+		}
+	}
+	return nil
+}
+
 // job returns a job abridged.
 func (v *view) job(id uint64) *reprisev1.Job { return v.listedJob(id, nil) }
 
 func (v *view) listedJob(id uint64, value []byte) *reprisev1.Job {
-	if job := v.jobs[id]; job != nil {
-		return job
-	} else if job, live := v.live.all.Get(id); live {
+	if !v.goesOn() {
+		return nil
+	}
+	return v.resolved(v.row(id, value))
+}
+
+// row returns a job as it is stored.
+func (v *view) row(id uint64, value []byte) *reprisev1.Job {
+	if job := v.inMemory(id); job != nil {
 		return job
 	}
 	return load[reprisev1.Job](v, runs.Key{Table: jobsTable, ID: id}, value)
+}
+
+func (v *view) rowAmongMany(id uint64) *reprisev1.Job {
+	if job := v.inMemory(id); job != nil {
+		return job
+	}
+	return loadAmongMany[reprisev1.Job](v, runs.Key{Table: jobsTable, ID: id})
+}
+
+func (v *view) inMemory(id uint64) *reprisev1.Job {
+	job := v.jobs[id]
+	if job == nil {
+		job, _ = v.live.all.Get(id)
+	}
+	return job
 }
 
 // Whole puts back what an abridged job leaves out. A result that is lost stays omitted.
@@ -103,10 +177,13 @@ func (v *view) descending(table uint64, unsaved []uint64, before uint64) iter.Se
 func (v *view) descendingAll(tables, unsaved []uint64, before uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		// Ids count from 1.
-		for high := before - 1; high > 0 && v.err == nil; {
+		for high := before - 1; high > 0 && v.goesOn(); {
 			var rows []runs.Row
 			low := uint64(1)
 			for _, table := range tables {
+				if !v.goesOn() {
+					return
+				}
 				some, err := v.Rows(runs.Key{Table: table, ID: high}, idsAtOnce)
 				if rows, v.err = append(rows, some...), cmp.Or(v.err, err); len(some) == idsAtOnce {
 					low = max(low, some[idsAtOnce-1].ID)
@@ -120,7 +197,7 @@ func (v *view) descendingAll(tables, unsaved []uint64, before uint64) iter.Seq2[
 			}
 			slices.SortFunc(rows, func(a, b runs.Row) int { return cmp.Compare(b.ID, a.ID) })
 			for _, row := range slices.CompactFunc(rows, func(a, b runs.Row) bool { return a.ID == b.ID }) {
-				if v.err != nil || !yield(row.ID, row.Value) {
+				if !v.goesOn() || !yield(row.ID, row.Value) {
 					return
 				}
 			}

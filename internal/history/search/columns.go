@@ -4,11 +4,15 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 const (
@@ -88,13 +92,51 @@ func (s *Search) Candidates(found *Places, column func(field string) Column) {
 		}
 		for i := 0; i < len(tests) && left != (Places{}); i++ {
 			t, passing := tests[i], Places{}
-			if passing.addPassing(column(t.field), &left, t.holds); inJSON(t.field) {
-				passing.addPassing(column(skippedField), &left, func(v value) bool { return within(t.field, string(v[1:])) })
-			}
+			passing.addPassing(column(t.field), &left, t.holds)
+			s.addUnshown(&passing, &left, t, column)
 			left = passing
 		}
 		for word := range found {
 			found[word] |= left[word]
+		}
+	}
+}
+
+// addUnshown adds those of some jobs that may pass a test by a value which its column lacks.
+func (s *Search) addUnshown(passing, among *Places, t test, column func(field string) Column) {
+	byCover := func(passes func(*reprisev1.AmendJobRequest) bool) {
+		passing.addPassing(column(parentField), among, func(parent value) bool {
+			return slices.ContainsFunc(s.src.Covers(uint64(parent.float())), func(c *journalpb.Cover) bool { return passes(c.Change) })
+		})
+	}
+	switch tag, isTag := strings.CutPrefix(t.field, "tags."); {
+	case inJSON(t.field):
+		passing.addPassing(column(skippedField), among, func(v value) bool { return within(t.field, string(v[1:])) })
+	case t.field == readerField:
+		passing.addPassing(column(parentField), among, s.sharesMembers)
+	case isTag:
+		byCover(func(change *reprisev1.AmendJobRequest) bool {
+			text, set := change.Tags[tag]
+			return set && t.holds(value(nil).text(text))
+		})
+	case t.field == holdField && t.holds(value(nil).text("false")): // Earlier releases stored only "true".
+		passing.addPassing(column(EveryJob), among, func(value) bool { return true })
+	case t.field == holdField:
+		byCover((*reprisev1.AmendJobRequest).GetHold)
+	case t.field == faultField:
+		passing.addHaving(column(faultField), among, grid.ListedFaults)
+	}
+}
+
+// addHaving adds those of some jobs that have at least so many values in a column.
+func (p *Places) addHaving(c Column, among *Places, least int) {
+	var counts [ChunkJobs]int
+	for _, places := range c.entries {
+		for ; len(places) > 0; places = places[2:] {
+			place := binary.LittleEndian.Uint16(places)
+			if counts[place]++; counts[place] == least && among.has(place) {
+				p.Add(uint64(place))
+			}
 		}
 	}
 }

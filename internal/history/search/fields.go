@@ -17,6 +17,7 @@ import (
 const (
 	// A value of deviceField is the id of the settings, and then the device's name. An empty one stands for those left out.
 	deviceField, faultField = "device", "fault"
+	parentField, holdField  = "parent", "hold"
 	// No query can name these. The values of skippedField are the fields under which a job has more than its columns show.
 	readerField, skippedField = " reader", " skipped"
 )
@@ -84,7 +85,7 @@ var plainFields = map[string]func(*reprisev1.Job, *sink){
 	"ended":     func(j *reprisev1.Job, s *sink) { s.time(j.EndedAt) },
 	faultField:  func(j *reprisev1.Job, s *sink) { s.ids(j.Faults...) },
 	readerField: func(j *reprisev1.Job, s *sink) { s.names(grid.Readers(j)...) },
-	"parent": func(j *reprisev1.Job, s *sink) {
+	parentField: func(j *reprisev1.Job, s *sink) {
 		if j.Parent != 0 {
 			s.ids(j.Parent)
 		}
@@ -94,11 +95,7 @@ var plainFields = map[string]func(*reprisev1.Job, *sink){
 			s.ids(j.FilesOf)
 		}
 	},
-	"hold": func(j *reprisev1.Job, s *sink) {
-		if j.Spec.GetHold() {
-			s.names("true")
-		}
-	},
+	holdField: func(j *reprisev1.Job, s *sink) { s.names(strconv.FormatBool(j.Spec.GetHold())) },
 	deviceField: func(j *reprisev1.Job, s *sink) {
 		for _, use := range j.Devices {
 			s.put(append(binary.LittleEndian.AppendUint64(s.buffer[:0], use.SettingsId), use.Device...))

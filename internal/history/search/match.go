@@ -8,6 +8,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // Source has what an abridged job only refers to.
@@ -16,6 +18,10 @@ type Source interface {
 	Settings(id uint64) string
 	// Fault returns nil for one that it lacks.
 	Fault(id uint64) *reprisev1.Fault
+	// FaultsOf returns all whose scope names a job.
+	FaultsOf(job uint64) []uint64
+	// Covers returns the changes to the members of an array or a schedule, which their columns may lack.
+	Covers(parent uint64) []*journalpb.Cover
 }
 
 // Search is a query at work on one source. It is not safe for concurrent use.
@@ -23,6 +29,8 @@ type Search struct {
 	src          Source
 	alternatives [][]test
 	named        paths
+	// sharesMembers is that of ReadBy, for a value of the parent.
+	sharesMembers func(value) bool
 }
 
 // test is passed by a job if it holds for one of the job's values of a field.
@@ -59,8 +67,10 @@ func (q Query) In(src Source) *Search {
 	return s
 }
 
-// ReadBy narrows the search to the jobs that any of these names owns, or that are shared with one.
-func (s *Search) ReadBy(names []string) {
+// ReadBy narrows the search to the jobs that any of these names owns, or that are shared with one. The columns lack the readers of
+// members, so sharesMembers says whether any member of a job may be shared with one.
+func (s *Search) ReadBy(names []string, sharesMembers func(parent uint64) bool) {
+	s.sharesMembers = remembered(func(parent value) bool { return sharesMembers(uint64(parent.float())) })
 	reader := test{readerField, func(v value) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return name == string(v[1:]) })
 	}}
@@ -134,7 +144,9 @@ func (s *Search) Matches(job *reprisev1.Job) bool {
 				to.leaf(node)
 			}
 		} else {
-			plainFields[to.field](job, to)
+			if plainFields[to.field](job, to); to.field == faultField && len(job.Faults) >= grid.ListedFaults {
+				to.ids(s.src.FaultsOf(job.Id)...)
+			}
 		}
 	}
 	return slices.ContainsFunc(s.alternatives, func(tests []test) bool {

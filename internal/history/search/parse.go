@@ -18,6 +18,8 @@ const (
 	maxQueryBytes = 8 << 10
 	// maxConditions bounds a query once its brackets have been multiplied out.
 	maxConditions = 256
+	// maxDepth bounds a field, as a document is read once for each of its levels.
+	maxDepth = 256
 )
 
 // Query finds the jobs that meet all conditions of any one of its alternatives.
@@ -136,12 +138,16 @@ func (p *parser) one() Query {
 	c := new(condition)
 	if c.field, _ = p.word("a field"); !isField(c.field) {
 		p.fail("there is no field %q; use %s", c.field, FieldNames())
+	} else if strings.Count(c.field, ".") > maxDepth {
+		p.fail("a field has over %d levels", maxDepth)
 	}
 	if c.operator = operators[p.take(func(token string) bool { return operators[token] != 0 })]; c.operator != 0 {
 		text, quoted := p.word("a value")
 		if err := c.setValue(text, quoted, p.now); err != nil {
 			p.fail("%w", err)
 		}
+	} else if c.field == holdField {
+		c.operator, c.text = equal, []byte("true")
 	}
 	return Query{{c}}
 }
@@ -162,7 +168,11 @@ func (c *condition) setValue(text string, quoted bool, now time.Time) error {
 		return fmt.Errorf("the states are %s", strings.Join(stateWords[1:], ", "))
 	case (c.field == "reason" || c.field == "fault.reason") && !slices.Contains(reasonWords[1:], text):
 		return fmt.Errorf("the reasons are %s", strings.Join(reasonWords[1:], ", "))
-	case c.field == "id" || c.field == faultField:
+	case c.field == holdField:
+		if c.text = []byte(strings.ToLower(text)); string(c.text) != "true" && string(c.text) != "false" {
+			return errors.New("hold is true or false")
+		}
+	case slices.Contains([]string{"id", faultField, parentField, "files_of"}, c.field):
 		if c.number = c.number.number(x, text); notNumber != nil {
 			return fmt.Errorf("%s is a number", c.field)
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/search"
 )
 
@@ -17,6 +18,8 @@ type source struct{}
 
 func (source) Whole(job *reprisev1.Job) *reprisev1.Job { return job }
 func (source) Settings(id uint64) string               { return fmt.Sprintf(`{"error": 0.0%d}`, id) }
+func (source) FaultsOf(uint64) []uint64                { return nil }
+func (source) Covers(uint64) []*journalpb.Cover        { return nil }
 func (source) Fault(id uint64) *reprisev1.Fault {
 	return map[uint64]*reprisev1.Fault{
 		5: {Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Devices: []string{"a/0"}}, 6: {Reason: reprisev1.Reason_REASON_PROGRAM_ERROR},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"sort"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -53,6 +54,15 @@ type run struct {
 	blocks []block
 	// tables is nil if the run was found on the disk, or is very large.
 	tables *filter
+	// pins counts those who hold the file open, besides the first.
+	pins atomic.Int32
+}
+
+func (r *run) release() error {
+	if r.pins.Add(-1) >= 0 {
+		return nil
+	}
+	return r.file.Close()
 }
 
 var order = binary.LittleEndian

@@ -91,9 +91,19 @@ func Delete(fsys disk.FS, dir string) error {
 // Close releases the files.
 func (t *Table) Close() (err error) {
 	for _, r := range t.runs {
-		err = errors.Join(err, r.file.Close())
+		err = errors.Join(err, r.release())
 	}
 	return err
+}
+
+// Pin returns the table as it is now, only to be read and then closed. It outlasts writes, merges and Close.
+func (t *Table) Pin() *Table {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, r := range t.runs {
+		r.pins.Add(1)
+	}
+	return &Table{mark: t.mark, runs: t.runs}
 }
 
 func (t *Table) runFile(number uint64) string { return fmt.Sprintf("%s/%012d.run", t.dir, number) }
@@ -132,7 +142,12 @@ func (t *Table) Get(key Key) ([]byte, error) {
 }
 
 // Rows returns up to limit rows of a key's table, from that key on.
-func (t *Table) Rows(from Key, limit int) (rows []Row, _ error) {
+func (t *Table) Rows(from Key, limit int) ([]Row, error) { return t.rows(from, 0, limit) }
+
+// Between returns the rows of a key's table from that key down to an id.
+func (t *Table) Between(from Key, low uint64) ([]Row, error) { return t.rows(from, low, -1) }
+
+func (t *Table) rows(from Key, low uint64, limit int) (rows []Row, _ error) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	var having []*run
@@ -145,7 +160,7 @@ func (t *Table) Rows(from Key, limit int) (rows []Row, _ error) {
 		return nil, nil
 	}
 	for row, err := range merge(having, from) {
-		if err != nil || row.Table != from.Table || len(rows) == limit {
+		if err != nil || row.Table != from.Table || row.ID < low || len(rows) == limit {
 			return rows, err
 		}
 		rows = append(rows, row)
@@ -203,7 +218,7 @@ func (t *Table) replace(keep int, mark Mark, rows iter.Seq2[Row, error]) error {
 		return errors.Join(err, added.file.Close())
 	}
 	for _, r := range replaced {
-		err = errors.Join(err, r.file.Close())
+		err = errors.Join(err, r.release())
 	}
 	t.removeUnlisted()
 	return err

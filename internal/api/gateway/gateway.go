@@ -74,6 +74,7 @@ type Gateway struct {
 	signer   func() ed25519.PrivateKey
 	uplink   *uplink.Uplink
 	tokens   *access.Tokens
+	logins   logins
 	trail    *access.Trail
 	door     *door
 	programs *programs

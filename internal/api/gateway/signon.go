@@ -32,6 +32,7 @@ type logins struct {
 // ServeLogins lets people log in at a provider, which may be nil. Call it before Serve.
 func (g *Gateway) ServeLogins(provider *signon.Provider) {
 	l := logins{g, provider}
+	g.logins = l
 	g.mux.Handle(reprisev1connect.NewSignOnServiceHandler(l,
 		connect.WithReadMaxBytes(maxLoginBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain})))
 	if provider != nil {
@@ -59,8 +60,18 @@ func (l logins) LogIn(ctx context.Context, r *connect.Request[reprisev1.LogInReq
 	} else if err := firstInvalid(atMost("the size of refresh_token", len(req.RefreshToken), maxRefreshTokenBytes)); err != nil {
 		return nil, err
 	}
-	step, err := l.provider.LogIn(ctx, req)
-	if errors.Is(err, signon.ErrRefused) {
+	var named *journalpb.Answer
+	var unanswered error
+	step, err := l.provider.LogIn(ctx, req, func(ctx context.Context, p *journalpb.Person) (string, error) {
+		named, unanswered = l.g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: pki.TokenHash(req.Hash).ID(), Person: p})
+		if known := named.GetPerson(); bearer.SamePerson(known, p) {
+			return known.User, nil
+		}
+		return "", unanswered
+	})
+	if unanswered != nil {
+		return nil, unanswered
+	} else if errors.Is(err, signon.ErrRefused) {
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
 	} else if err != nil {
 		return nil, refuse(connect.CodeUnauthenticated, "the identity cannot be verified: %.300s", err)
@@ -72,11 +83,9 @@ func (l logins) LogIn(ctx context.Context, r *connect.Request[reprisev1.LogInReq
 		}
 		step.HoldsName = shown.GetUser() == step.Token.User && shown.Joins == "" && !shown.Revoked && !bearer.Expired(shown, time.Now().UnixNano())
 	}
-	held, err := l.g.heldToken(ctx, step.Token.Id)
-	if err == nil && held == nil && step.Token.Id != l.g.tokens.Bootstrap().GetId() {
-		if err = l.g.door.spend(access.Caller{User: step.Token.User}, controls, 1, proto.Size(step)); err == nil {
-			held, err = l.save(ctx, step)
-		}
+	held := findToken(named.Tokens, step.Token.Id)
+	if held == nil && step.Token.Id != l.g.tokens.Bootstrap().GetId() {
+		held, err = l.begin(ctx, step, named)
 	}
 	switch {
 	case err != nil:
@@ -90,6 +99,34 @@ func (l logins) LogIn(ctx context.Context, r *connect.Request[reprisev1.LogInReq
 		l.g.tokens.Spread(ctx)
 	}
 	return respond(&reprisev1.LogInResponse{Info: l.g.tokenInfo(held), Projects: step.Person.Projects}, nil)
+}
+
+// begin saves a login's first step, and returns nil if it is refused.
+// The grid forgets ended jobs, so the catalog says whether a name that the grid does not know owns any.
+func (l logins) begin(ctx context.Context, step *journalpb.LoginStep, named *journalpb.Answer) (*journalpb.Token, error) {
+	name := step.Token.User
+	if err := l.g.door.spend(access.Caller{User: name}, controls, 1, proto.Size(step)); err != nil {
+		return nil, err
+	}
+	if named.Person == nil && !step.HoldsName {
+		owned := &journalpb.Query{Viewer: name, Kind: &journalpb.Query_Jobs{Jobs: &reprisev1.ListJobsRequest{Owner: name, Limit: 1}}}
+		if answer, err := l.g.catalogFor(access.AsHolder(ctx, step.Token), owned, named.Epoch); err != nil || len(answer.Jobs) > 0 {
+			return nil, err
+		}
+	}
+	return l.save(ctx, step)
+}
+
+// refuseInGrace precedes an act that gives access, which would outlast the grace of one whom the provider may have removed.
+func (l logins) refuseInGrace(ctx context.Context, act string) error {
+	if l.provider == nil {
+		return nil
+	}
+	held, err := l.g.heldToken(ctx, access.AuthorOf(ctx).TokenId)
+	if l.provider.InGrace(held) {
+		return refuse(connect.CodePermissionDenied, "the identity provider was down at this login's last renewal, so it may not %s; run `reprise login`, or use a plain token", act)
+	}
+	return err
 }
 
 func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutRequest]) (*connect.Response[reprisev1.LogOutResponse], error) {

@@ -114,10 +114,12 @@ func TestALoginLastsWhileItsProviderVouchesOrIsDown(t *testing.T) {
 	}
 	sharers.Wait()
 
+	olga := c.logIn("olga", "admins")
 	c.idp.Down.Store(true)
 	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(100 * time.Millisecond) {
 		must(whoIs(ctx, ada))
 	}
+	refused(t, connect.CodePermissionDenied, olga, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "spare", Operator: true})
 	c.idp.Down.Store(false)
 
 	c.idp.Set(signontest.Person{Subject: "ada", Name: "ada", Groups: []string{"admins"}})
@@ -205,6 +207,24 @@ func TestGroupsGiveRolesAndProjects(t *testing.T) {
 			if err := c.trade(request, config); shown == own && err != nil || shown != own && connect.CodeOf(err) != connect.CodePermissionDenied {
 				t.Errorf("with his own token: %t: %v", shown == own, err)
 			}
+		}
+	})
+
+	t.Run("a person keeps their first name, and one that owns jobs must be freed", func(t *testing.T) {
+		submit(t, c.operator.As("bob"), echoProgram)
+		for _, name := range []string{"bob", "operator"} {
+			request, config := c.identity(signontest.ClientID, signontest.Person{Subject: "grace", Name: name, Groups: []string{"chem"}})
+			if me := must(whoIs(ctx, must(client.New(must(config, c.trade(request, config)))))); me.User != "grace" {
+				t.Errorf("Grace has become %s", me.User)
+			}
+		}
+		bob := signontest.Person{Subject: "b", Name: "bob", Groups: []string{"staff"}}
+		if err := c.trade(c.identity(signontest.ClientID, bob)); connect.CodeOf(err) != connect.CodePermissionDenied {
+			t.Errorf("a name that owns a job: %v", err)
+		}
+		call(t, c.client(c.token, c.endpoints[0]), client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "bob", FreeName: true})
+		if err := c.trade(c.identity(signontest.ClientID, bob)); err != nil {
+			t.Errorf("once it is freed: %v", err)
 		}
 	})
 

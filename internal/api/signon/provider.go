@@ -20,14 +20,12 @@ import (
 // Patience is how long the provider has for all that a login or a renewal asks of it.
 const Patience = 10 * time.Second
 
-// ErrRefused marks an identity that gives no token. Any other error may pass.
-var ErrRefused = errors.New("the login is refused")
-
 // Provider is a cluster's identity provider. It is safe for concurrent use.
 type Provider struct {
 	settings        Settings
 	lifetime, grace time.Duration
 	http            *http.Client
+	outages         outages
 	discovery       singleflight.Group
 	discovered      atomic.Pointer[oidc.Provider]
 }
@@ -35,7 +33,9 @@ type Provider struct {
 // New makes no request, so a node starts while the provider is down. Tokens last for lifetime,
 // and for grace longer while the provider cannot be asked. Either may be 0 for its default.
 func New(settings Settings, lifetime, grace time.Duration) *Provider {
-	return &Provider{settings: settings, lifetime: cmp.Or(lifetime, defaultLifetime), grace: cmp.Or(grace, defaultGrace), http: &http.Client{Timeout: Patience}}
+	p := &Provider{settings: settings, lifetime: cmp.Or(lifetime, defaultLifetime), grace: cmp.Or(grace, defaultGrace)}
+	p.http = &http.Client{Timeout: Patience, Transport: &p.outages}
+	return p
 }
 
 // Describe returns what a client needs to get an identity.
@@ -44,13 +44,9 @@ func (p *Provider) Describe() *reprisev1.GetProviderResponse {
 	return &reprisev1.GetProviderResponse{Issuer: s.Issuer, ClientId: s.ClientID, ClientSecret: s.ClientSecret, Scopes: s.scopes()}
 }
 
-// OAuth returns how to talk to a provider as the client that a cluster has described.
+// OAuth returns how to talk to a provider as the client that a cluster has described. Ask for tokens through [Ask].
 func OAuth(client *reprisev1.GetProviderResponse, provider *oidc.Provider) *oauth2.Config {
-	config := &oauth2.Config{ClientID: client.ClientId, ClientSecret: client.ClientSecret, Scopes: client.Scopes, Endpoint: provider.Endpoint()}
-	if config.ClientSecret == "" {
-		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	}
-	return config
+	return &oauth2.Config{ClientID: client.ClientId, ClientSecret: client.ClientSecret, Scopes: client.Scopes, Endpoint: provider.Endpoint()}
 }
 
 func (p *Provider) discover(ctx context.Context) (*oidc.Provider, error) {
@@ -65,6 +61,23 @@ func (p *Provider) discover(ctx context.Context) (*oidc.Provider, error) {
 	return p.discovered.Load(), err
 }
 
+// verify returns the claims of an ID token that was issued to this client.
+func (p *Provider) verify(ctx context.Context, provider *oidc.Provider, idToken string) (signed claims, _ error) {
+	before := p.outages.count.Load()
+	verified, err := provider.Verifier(&oidc.Config{ClientID: p.settings.ClientID}).Verify(ctx, idToken)
+	if err != nil && (ctx.Err() != nil || p.outages.count.Load() != before) { // The library does not wrap a failure to fetch keys.
+		return nil, fmt.Errorf("%w: %w", errOutage, err)
+	} else if err != nil {
+		return nil, err
+	} else if err := verified.Claims(&signed); err != nil {
+		return nil, err
+	}
+	if party, named := signed["azp"]; party != p.settings.ClientID && (named || len(verified.Audience) > 1) {
+		return nil, errors.New("the ID token is for another client too, and does not name this one in azp")
+	}
+	return signed, nil
+}
+
 // identify returns the claims of an ID token. The provider is asked for any that it lacks, and for all if there is none.
 func (p *Provider) identify(ctx context.Context, idToken, accessToken string) (claims, error) {
 	provider, err := p.discover(ctx)
@@ -73,11 +86,7 @@ func (p *Provider) identify(ctx context.Context, idToken, accessToken string) (c
 	}
 	signed := claims{}
 	if idToken != "" {
-		verified, err := provider.Verifier(&oidc.Config{ClientID: p.settings.ClientID}).Verify(ctx, idToken)
-		if err == nil {
-			err = verified.Claims(&signed)
-		}
-		if err != nil {
+		if signed, err = p.verify(ctx, provider, idToken); err != nil {
 			return nil, err
 		} else if signed[p.settings.userClaim()] != nil && signed[p.settings.groupsClaim()] != nil || provider.UserInfoEndpoint() == "" {
 			return signed, nil
@@ -88,34 +97,37 @@ func (p *Provider) identify(ctx context.Context, idToken, accessToken string) (c
 	if err == nil {
 		err = info.Claims(&all)
 	}
-	if err != nil {
+	switch {
+	case err != nil && idToken != "" && !errors.Is(err, errOutage): // Some providers' access tokens are not for their UserInfo.
+		return signed, nil
+	case err != nil:
 		return nil, err
-	} else if info.Subject == "" || idToken != "" && info.Subject != signed["sub"] {
+	case info.Subject == "" || idToken != "" && info.Subject != signed["sub"]:
 		return nil, fmt.Errorf("%w: the access token is another person's", ErrRefused)
 	}
 	maps.Copy(all, signed)
 	return all, nil
 }
 
-// refresh returns the refresh token to use next, also with an error.
+// errNoWord is for a refresh that brings neither an ID token nor groups, which a provider may put only there.
+var errNoWord = errors.New("the provider has renewed the login, but has not shown its groups")
+
+// refresh returns the refresh token to use next, also with an error. With errNoWord it returns the claims too.
 func (p *Provider) refresh(ctx context.Context, refreshToken string) (_ claims, next string, _ error) {
 	provider, err := p.discover(ctx)
 	if err != nil {
 		return nil, refreshToken, err
 	}
-	issued, err := OAuth(p.Describe(), provider).TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
-	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && !passing(refusal.Response.StatusCode, refusal.ErrorCode) {
-		return nil, "", fmt.Errorf("%w: the provider says %q", ErrRefused, refusal.ErrorCode)
-	} else if err != nil {
-		return nil, refreshToken, err
+	issued, err := Ask(*OAuth(p.Describe(), provider), func(c *oauth2.Config) (*oauth2.Token, error) {
+		return c.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
+	})
+	if err != nil {
+		return nil, refreshToken, judge(err)
 	}
 	idToken, _ := issued.Extra("id_token").(string)
 	said, err := p.identify(ctx, idToken, issued.AccessToken)
+	if err == nil && idToken == "" && p.settings.lacksGroups(said) {
+		err = errNoWord
+	}
 	return said, issued.RefreshToken, err
-}
-
-// passing reports whether an answer is about the provider or its settings, and not about the person.
-func passing(status int, code string) bool {
-	return status >= http.StatusInternalServerError || status == http.StatusTooManyRequests ||
-		code == "" || code == "invalid_client" || code == "server_error" || code == "temporarily_unavailable"
 }

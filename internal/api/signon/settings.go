@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -86,6 +87,21 @@ func (s Settings) nameOf(c claims) (string, error) {
 		return "", fmt.Errorf("the provider has not verified the address %q", name)
 	}
 	return name, access.CheckUser("the claim "+s.userClaim(), name)
+}
+
+// lacksGroups reports whether claims say nothing of groups, although some role or project depends on them.
+func (s Settings) lacksGroups(c claims) bool {
+	wanted := slices.Concat(append(slices.Collect(maps.Values(s.Projects)), s.Researchers, s.Maintainers, s.Operators)...)
+	return c[s.groupsClaim()] == nil && slices.ContainsFunc(wanted, func(group string) bool { return group != everyone })
+}
+
+// checkGroups fails if the provider only says that there are groups, as some do for a person who has many.
+func (s Settings) checkGroups(c claims) error {
+	if elsewhere, _ := c["_claim_names"].(map[string]any); s.lacksGroups(c) && (elsewhere[s.groupsClaim()] != nil || c["hasgroups"] == true) {
+		return fmt.Errorf("the provider sent a reference in place of the claim %q, perhaps as it has too many groups; "+
+			"ask an operator to have it send only those that this cluster uses", s.groupsClaim())
+	}
+	return nil
 }
 
 // entitle gives a step the role and projects of a person's groups, and reports whether they have any.

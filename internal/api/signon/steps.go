@@ -1,6 +1,7 @@
 package signon
 
 import (
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -21,7 +22,7 @@ import (
 const (
 	// claimLasts is how long other gateways leave a renewal to the one that has claimed it. It is below the clients' time for retries.
 	claimLasts = Patience + 5*time.Second
-	// askAgain paces the renewals of a token that an outage has outlasted.
+	// askAgain paces the renewals that follow a failed one.
 	askAgain = 10 * time.Second
 )
 
@@ -55,6 +56,8 @@ func (p *Provider) vouch(step *journalpb.LoginStep, said claims) error {
 	token, now := step.Token, time.Now()
 	if token.Login.Subject == "" || said["sub"] != token.Login.Subject {
 		return fmt.Errorf("%w: the provider names another person, or none", ErrRefused)
+	} else if err := p.settings.checkGroups(said); err != nil {
+		return err
 	} else if !p.settings.entitle(step, said) {
 		return fmt.Errorf("%w: %s is in no group that may use this cluster, by the claim %q; ask an operator", ErrRefused, token.User, p.settings.groupsClaim())
 	}
@@ -62,17 +65,24 @@ func (p *Provider) vouch(step *journalpb.LoginStep, said claims) error {
 	return nil
 }
 
+// Names returns the name that a cluster has for a person, or nothing.
+type Names func(context.Context, *journalpb.Person) (string, error)
+
 // LogIn returns the first step of a login. The request must have an ID token and a whole hash.
-func (p *Provider) LogIn(ctx context.Context, req *reprisev1.LogInRequest) (*journalpb.LoginStep, error) {
+func (p *Provider) LogIn(ctx context.Context, req *reprisev1.LogInRequest, names Names) (*journalpb.LoginStep, error) {
 	said, err := p.identify(oidc.ClientContext(ctx, p.http), req.IdToken, req.AccessToken)
 	if err != nil {
 		return nil, err
 	}
-	name, err := p.settings.nameOf(said)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
-	}
 	subject, _ := said["sub"].(string)
+	wanted, unfit := p.settings.nameOf(said)
+	name, err := names(ctx, &journalpb.Person{User: wanted, Issuer: p.settings.Issuer, Subject: subject})
+	if err != nil {
+		return nil, err
+	} else if name == "" && unfit != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, unfit)
+	}
+	name = cmp.Or(name, wanted)
 	token := &journalpb.Token{Id: pki.TokenHash(req.Hash).ID(), User: name, Hash: req.Hash, Login: &journalpb.Login{Revision: 1, Subject: subject}}
 	step := &journalpb.LoginStep{Token: token}
 	err = p.vouch(step, said)
@@ -110,24 +120,32 @@ func (t *Turn) HasCome(login *journalpb.Login) bool {
 }
 
 // Renew returns the step that follows a claim, also with an error. A refusal ends the token now.
-// If the provider cannot be asked, the token goes on as it is, until its grace is over.
+// In an outage the token goes on as it is, until its grace is over. After any other error it keeps its expiry, and can still be renewed.
 func (p *Provider) Renew(ctx context.Context, claimed *journalpb.Token, key string) (*journalpb.LoginStep, error) {
 	ctx, cancel := context.WithTimeout(oidc.ClientContext(ctx, p.http), Patience)
 	defer cancel()
 	step := stepAfter(claimed)
 	said, refreshToken, err := p.refresh(ctx, p.Unseal(claimed, key))
-	if err == nil {
+	token, now := step.Token, time.Now().UnixNano()
+	if err == nil || errors.Is(err, errNoWord) && now >= token.Expires {
 		err = p.vouch(step, said)
 	}
-	token, now := step.Token, time.Now().UnixNano()
+	soon := now + int64(min(askAgain, p.lifetime))
 	switch last := token.Login.Confirmed + int64(p.lifetime+p.grace); {
 	case errors.Is(err, ErrRefused):
 		token.Expires, refreshToken = min(token.Expires, now), ""
-	case err != nil && now < last:
+	case errors.Is(err, errOutage) && now < last:
 		token.Expires, token.Login.RenewAt = min(now+int64(p.lifetime), last), min(now+int64(p.lifetime/2), last)
+	case err != nil && now < token.Expires:
+		token.Login.RenewAt = min(max(soon, now+(token.Expires-now)/2), token.Expires)
 	case err != nil:
-		token.Login.RenewAt = now + int64(min(askAgain, p.lifetime))
+		token.Login.RenewAt = soon
 	}
 	p.seal(token, key, refreshToken)
 	return step, err
+}
+
+// InGrace reports whether a valid token is a login's that holds only because the provider is down.
+func (p *Provider) InGrace(t *journalpb.Token) bool {
+	return t.GetLogin() != nil && time.Now().UnixNano() >= t.Login.Confirmed+int64(p.lifetime)
 }

@@ -27,7 +27,7 @@ func TestRenewalsThroughAnOutageAndALostGroup(t *testing.T) {
 		if scopes != nil {
 			request.AccessToken = ""
 		}
-		step, err := p.LogIn(ctx, request)
+		step, err := p.LogIn(ctx, request, nameless)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -82,7 +82,7 @@ func (o Options) onDevice(ctx context.Context, config *oauth2.Config) (*oauth2.T
 		return nil, err
 	}
 	o.Tell("On any device, open %s and confirm the code %s", cmp.Or(code.VerificationURIComplete, code.VerificationURI), code.UserCode)
-	return config.DeviceAccessToken(ctx, code)
+	return signon.Ask(*config, func(c *oauth2.Config) (*oauth2.Token, error) { return c.DeviceAccessToken(ctx, code) })
 }
 
 func (o Options) inBrowser(ctx context.Context, config *oauth2.Config) (*oauth2.Token, error) {
@@ -113,7 +113,9 @@ func (o Options) inBrowser(ctx context.Context, config *oauth2.Config) (*oauth2.
 		if answer.Has("error") {
 			return nil, fmt.Errorf("%q", answer.Get("error")+": "+answer.Get("error_description"))
 		}
-		return config.Exchange(ctx, answer.Get("code"), oauth2.VerifierOption(verifier))
+		return signon.Ask(*config, func(c *oauth2.Config) (*oauth2.Token, error) {
+			return c.Exchange(ctx, answer.Get("code"), oauth2.VerifierOption(verifier))
+		})
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

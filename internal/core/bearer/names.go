@@ -10,14 +10,50 @@ import (
 
 // Whoever has a name has its jobs. So a name stays with its holder, also after their tokens have ended, until an operator frees it.
 
-// MayName reports whether a login may have its person's name. One who has shown a token of that name holds it, unless it is another identity's.
-func (b *Table) MayName(p *journalpb.Person, holds bool) bool {
+// SamePerson compares issuers and subjects, whatever the names. known may be nil.
+func SamePerson(known, p *journalpb.Person) bool {
+	return known.GetIssuer() != "" && known.Issuer == p.Issuer && known.Subject == p.Subject
+}
+
+// NameOf returns the name that a person has, or nothing. One who took several before semantics 5 has p.User, if that is among them.
+func (b *Table) NameOf(p *journalpb.Person) (name string) {
+	if known, _ := b.People.Get(p.User); SamePerson(known, p) {
+		return p.User
+	}
+	b.People.Scan(func(_ string, known *journalpb.Person) bool {
+		if SamePerson(known, p) {
+			name = known.User
+		}
+		return name == ""
+	})
+	return name
+}
+
+// MayName reports whether a login may have its person's name. A person keeps their first. A name that is in use goes to a newcomer
+// only if an operator has freed it, or if they hold it, by having shown one of its tokens.
+func (b *Table) MayName(p *journalpb.Person, holds, isProject bool) bool {
+	if name := b.NameOf(p); name != "" {
+		return name == p.User
+	}
+	known, _ := b.People.Get(p.User)
+	if holds {
+		return known.GetIssuer() != p.Issuer // An issuer tells its own people apart.
+	}
+	return known.GetFree() || known == nil && !isProject && !b.hasTokens(p.User)
+}
+
+func (b *Table) hasTokens(name string) bool {
+	return slices.ContainsFunc(b.All(), func(t *journalpb.Token) bool { return t.User == name && t.Joins == "" })
+}
+
+// MayAddName is MayName under semantics 4, where a person could have many names, and a new issuer gave them all out anew.
+func (b *Table) MayAddName(p *journalpb.Person, holds bool) bool {
 	switch known, _ := b.People.Get(p.User); {
 	case known == nil:
-		return holds || !slices.ContainsFunc(b.All(), func(t *journalpb.Token) bool { return t.User == p.User && t.Joins == "" })
+		return holds || !b.hasTokens(p.User)
 	case known.Issuer == "":
 		return holds || known.Free
-	default: // Only an operator can change the issuer, whose subjects are its own.
+	default:
 		return known.Issuer != p.Issuer || known.Subject == p.Subject
 	}
 }

@@ -1,6 +1,7 @@
 package bearer
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -116,6 +117,9 @@ func (b *Table) Sweep(now int64) {
 // Answer fills in the answer to a query for tokens.
 func (b *Table) Answer(q *journalpb.Query, answer *journalpb.Answer) {
 	answer.TokensMark = b.mark
+	if q.Person != nil {
+		answer.Person, _ = b.People.Get(cmp.Or(b.NameOf(q.Person), q.Person.User))
+	}
 	if q.TokenId != "" {
 		if t, known := b.byID.Get(q.TokenId); known {
 			answer.Tokens = []*journalpb.Token{t}

@@ -85,7 +85,7 @@ func TestANameStaysWithItsHolderUntilItIsFreed(t *testing.T) {
 	ada, other := &journalpb.Person{User: "ada", Issuer: "campus", Subject: "1"}, &journalpb.Person{User: "ada", Issuer: "campus", Subject: "2"}
 	want := func(when string, stranger, holder bool) {
 		t.Helper()
-		if table.MayName(other, false) != stranger || table.MayName(other, true) != holder {
+		if table.MayName(other, false, false) != stranger || table.MayName(other, true, false) != holder {
 			t.Errorf("%s: a stranger should get it: %t, and a token's holder: %t", when, stranger, holder)
 		}
 	}

@@ -34,7 +34,7 @@ func (g *Grid) stepLogin(step *journalpb.LoginStep) reprisev1.Reason {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
 	known, _ := g.tokens.People.Get(token.User)
-	if person != nil && !g.tokens.MayName(person, step.HoldsName) {
+	if person != nil && !g.mayName(person, step.HoldsName) {
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	} else if !g.tokens.Step(token, int64(g.now())) {
 		return reprisev1.Reason_REASON_LATE
@@ -45,6 +45,16 @@ func (g *Grid) stepLogin(step *journalpb.LoginStep) reprisev1.Reason {
 		}
 	}
 	return accepted
+}
+
+// mayName keeps a project's name from logins, as everyone may charge the project of their own name.
+// A quota without other members is that researcher's own.
+func (g *Grid) mayName(p *journalpb.Person, holds bool) bool {
+	if !g.Rules().KeepsFirstNames() {
+		return g.tokens.MayAddName(p, holds)
+	}
+	project, _ := g.projects.Get(p.User)
+	return g.tokens.MayName(p, holds, slices.ContainsFunc(project.GetQuota().GetMembers(), func(member string) bool { return member != p.User }))
 }
 
 // forgetUser ends what would otherwise go on for ever without a token. Jobs that have been submitted run to their ends.

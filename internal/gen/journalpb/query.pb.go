@@ -53,6 +53,8 @@ type Query struct {
 	TokensSince uint64 `protobuf:"fixed64,20,opt,name=tokens_since,json=tokensSince,proto3" json:"tokens_since,omitempty"`
 	// With tokens: only the one with this id. A host may give all the same.
 	TokenId string `protobuf:"bytes,21,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// With tokens: one who is logging in.
+	Person *Person `protobuf:"bytes,22,opt,name=person,proto3" json:"person,omitempty"`
 	// For the catalog: those of the viewer, as the grid has answered.
 	Projects      []string `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,6 +288,13 @@ func (x *Query) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *Query) GetPerson() *Person {
+	if x != nil {
+		return x.Person
+	}
+	return nil
 }
 
 func (x *Query) GetProjects() []string {
@@ -585,7 +594,9 @@ type Answer struct {
 	TokensMark uint64 `protobuf:"fixed64,20,opt,name=tokens_mark,json=tokensMark,proto3" json:"tokens_mark,omitempty"`
 	// The tokens are only those that changed, in the order of the changes.
 	TokensPartial bool `protobuf:"varint,21,opt,name=tokens_partial,json=tokensPartial,proto3" json:"tokens_partial,omitempty"`
-	Cancelling    bool `protobuf:"varint,50,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	// The query's person as the grid knows them, or else the holder of the name that they want, if any.
+	Person     *Person `protobuf:"bytes,22,opt,name=person,proto3" json:"person,omitempty"`
+	Cancelling bool    `protobuf:"varint,50,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// The provider of each, or nothing for one that has been removed.
 	Agents   map[uint32]string `protobuf:"bytes,60,rep,name=agents,proto3" json:"agents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Standing *Standing         `protobuf:"bytes,70,opt,name=standing,proto3" json:"standing,omitempty"`
@@ -724,6 +735,13 @@ func (x *Answer) GetTokensPartial() bool {
 		return x.TokensPartial
 	}
 	return false
+}
+
+func (x *Answer) GetPerson() *Person {
+	if x != nil {
+		return x.Person
+	}
+	return nil
 }
 
 func (x *Answer) GetCancelling() bool {
@@ -867,7 +885,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xd3\a\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x87\b\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -896,7 +914,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\rplacements_of\x18n \x01(\rH\x00R\fplacementsOf\x12\x1b\n" +
 	"\ahorizon\x18\x96\x01 \x01(\bH\x00R\ahorizon\x12!\n" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
-	"\btoken_id\x18\x15 \x01(\tR\atokenId\x12\x1a\n" +
+	"\btoken_id\x18\x15 \x01(\tR\atokenId\x122\n" +
+	"\x06person\x18\x16 \x01(\v2\x1a.reprise.journal.v1.PersonR\x06person\x12\x1a\n" +
 	"\bprojects\x18x \x03(\tR\bprojectsB\x06\n" +
 	"\x04kind\"E\n" +
 	"\fRequestNames\x125\n" +
@@ -906,7 +925,7 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xa1\t\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xd5\t\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -922,7 +941,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\x04time\x18\v \x01(\x03R\x04time\x12\x1f\n" +
 	"\vtokens_mark\x18\x14 \x01(\x06R\n" +
 	"tokensMark\x12%\n" +
-	"\x0etokens_partial\x18\x15 \x01(\bR\rtokensPartial\x12\x1e\n" +
+	"\x0etokens_partial\x18\x15 \x01(\bR\rtokensPartial\x122\n" +
+	"\x06person\x18\x16 \x01(\v2\x1a.reprise.journal.v1.PersonR\x06person\x12\x1e\n" +
 	"\n" +
 	"cancelling\x182 \x01(\bR\n" +
 	"cancelling\x12>\n" +
@@ -980,17 +1000,18 @@ var file_reprise_journal_v1_query_proto_goTypes = []any{
 	(*reprisev1.ListReservationsRequest)(nil), // 10: reprise.v1.ListReservationsRequest
 	(*reprisev1.ListFaultsRequest)(nil),       // 11: reprise.v1.ListFaultsRequest
 	(*Versions)(nil),                          // 12: reprise.journal.v1.Versions
-	(*reprisev1.Job)(nil),                     // 13: reprise.v1.Job
-	(*reprisev1.Device)(nil),                  // 14: reprise.v1.Device
-	(*reprisev1.Reservation)(nil),             // 15: reprise.v1.Reservation
-	(*reprisev1.Fault)(nil),                   // 16: reprise.v1.Fault
-	(*Token)(nil),                             // 17: reprise.journal.v1.Token
-	(*Standing)(nil),                          // 18: reprise.journal.v1.Standing
-	(*reprisev1.ShareUse)(nil),                // 19: reprise.v1.ShareUse
-	(*Allotment)(nil),                         // 20: reprise.journal.v1.Allotment
-	(*Placements)(nil),                        // 21: reprise.journal.v1.Placements
-	(*GridHorizon)(nil),                       // 22: reprise.journal.v1.GridHorizon
-	(*Quota)(nil),                             // 23: reprise.journal.v1.Quota
+	(*Person)(nil),                            // 13: reprise.journal.v1.Person
+	(*reprisev1.Job)(nil),                     // 14: reprise.v1.Job
+	(*reprisev1.Device)(nil),                  // 15: reprise.v1.Device
+	(*reprisev1.Reservation)(nil),             // 16: reprise.v1.Reservation
+	(*reprisev1.Fault)(nil),                   // 17: reprise.v1.Fault
+	(*Token)(nil),                             // 18: reprise.journal.v1.Token
+	(*Standing)(nil),                          // 19: reprise.journal.v1.Standing
+	(*reprisev1.ShareUse)(nil),                // 20: reprise.v1.ShareUse
+	(*Allotment)(nil),                         // 21: reprise.journal.v1.Allotment
+	(*Placements)(nil),                        // 22: reprise.journal.v1.Placements
+	(*GridHorizon)(nil),                       // 23: reprise.journal.v1.GridHorizon
+	(*Quota)(nil),                             // 24: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	8,  // 0: reprise.journal.v1.Query.jobs:type_name -> reprise.v1.ListJobsRequest
@@ -1002,27 +1023,29 @@ var file_reprise_journal_v1_query_proto_depIdxs = []int32{
 	3,  // 6: reprise.journal.v1.Query.owners_of:type_name -> reprise.journal.v1.JobList
 	1,  // 7: reprise.journal.v1.Query.request_ids:type_name -> reprise.journal.v1.RequestNames
 	12, // 8: reprise.journal.v1.Query.standing:type_name -> reprise.journal.v1.Versions
-	2,  // 9: reprise.journal.v1.RequestNames.names:type_name -> reprise.journal.v1.RequestName
-	13, // 10: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
-	14, // 11: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
-	15, // 12: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
-	16, // 13: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
-	17, // 14: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
-	5,  // 15: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
-	3,  // 16: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
-	6,  // 17: reprise.journal.v1.Answer.agents:type_name -> reprise.journal.v1.Answer.AgentsEntry
-	18, // 18: reprise.journal.v1.Answer.standing:type_name -> reprise.journal.v1.Standing
-	19, // 19: reprise.journal.v1.Answer.shares:type_name -> reprise.v1.ShareUse
-	20, // 20: reprise.journal.v1.Answer.allotments:type_name -> reprise.journal.v1.Allotment
-	21, // 21: reprise.journal.v1.Answer.placements:type_name -> reprise.journal.v1.Placements
-	7,  // 22: reprise.journal.v1.Answer.settings:type_name -> reprise.journal.v1.Answer.SettingsEntry
-	22, // 23: reprise.journal.v1.Answer.horizon:type_name -> reprise.journal.v1.GridHorizon
-	23, // 24: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 9: reprise.journal.v1.Query.person:type_name -> reprise.journal.v1.Person
+	2,  // 10: reprise.journal.v1.RequestNames.names:type_name -> reprise.journal.v1.RequestName
+	14, // 11: reprise.journal.v1.Answer.jobs:type_name -> reprise.v1.Job
+	15, // 12: reprise.journal.v1.Answer.devices:type_name -> reprise.v1.Device
+	16, // 13: reprise.journal.v1.Answer.reservations:type_name -> reprise.v1.Reservation
+	17, // 14: reprise.journal.v1.Answer.faults:type_name -> reprise.v1.Fault
+	18, // 15: reprise.journal.v1.Answer.tokens:type_name -> reprise.journal.v1.Token
+	5,  // 16: reprise.journal.v1.Answer.usage:type_name -> reprise.journal.v1.Usage
+	3,  // 17: reprise.journal.v1.Answer.ended:type_name -> reprise.journal.v1.JobList
+	13, // 18: reprise.journal.v1.Answer.person:type_name -> reprise.journal.v1.Person
+	6,  // 19: reprise.journal.v1.Answer.agents:type_name -> reprise.journal.v1.Answer.AgentsEntry
+	19, // 20: reprise.journal.v1.Answer.standing:type_name -> reprise.journal.v1.Standing
+	20, // 21: reprise.journal.v1.Answer.shares:type_name -> reprise.v1.ShareUse
+	21, // 22: reprise.journal.v1.Answer.allotments:type_name -> reprise.journal.v1.Allotment
+	22, // 23: reprise.journal.v1.Answer.placements:type_name -> reprise.journal.v1.Placements
+	7,  // 24: reprise.journal.v1.Answer.settings:type_name -> reprise.journal.v1.Answer.SettingsEntry
+	23, // 25: reprise.journal.v1.Answer.horizon:type_name -> reprise.journal.v1.GridHorizon
+	24, // 26: reprise.journal.v1.Usage.quota:type_name -> reprise.journal.v1.Quota
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_query_proto_init() }

@@ -129,6 +129,7 @@ func (a *Archive) connect(ctx context.Context) error {
 	if a.reader != nil && a.reader.Blank() {
 		return a.unreadable(errors.New("this node has yet to learn its lineage"))
 	}
+	ctx = store.Steady(ctx)
 	if found, err := a.holds(ctx, a.Lineage()); err != nil || !found && a.Lineage() == Root {
 		return err
 	} else if !found {

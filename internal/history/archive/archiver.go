@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -54,7 +55,7 @@ type Archiver struct {
 	FirstToken []byte
 	// Peer, if set, returns another replica's Archived, or an error if that does not answer.
 	Peer func(context.Context, model.NodeID) (uint64, error)
-	// OnOtherRun, if set, is called when the cluster's own archive turns out to hold another run of the lane.
+	// OnOtherRun, if set, is called when the cluster's own archive turns out to hold another run of the lane, or to have deleted where this one begins.
 	OnOtherRun func()
 
 	// standing is as the archive was last found, and owned says that it has been.
@@ -75,6 +76,7 @@ type Archiver struct {
 	// spared has the packs of the latest lasting checkpoints that have been read back from the archive.
 	spared  map[packs.ID]bool
 	rolling rolling
+	ripe    ripening
 	// stoodIn says that no replica before this one kept up when they were last asked.
 	stoodIn bool
 	// expired counts the segments that are known to have been deleted on purpose.
@@ -146,14 +148,14 @@ func (a *Archiver) report(err error) {
 		a.Index.Log.Warn("archiving has stopped and will be retried", "error", err)
 	}
 	a.problem = err
-	if a.OnOtherRun != nil && errors.Is(err, errDiffers) && a.vouchedFor() {
+	if a.OnOtherRun != nil && (errors.Is(err, errDiffers) || errors.Is(err, errBehindHorizon)) && a.vouchedFor() {
 		a.OnOtherRun()
 	}
 }
 
 // Step archives the next segment, if there is one, and compacts what it can. A simulator calls it in place of Run.
 func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
-	lane := a.Index
+	ctx, lane := store.Steady(ctx), a.Index
 	behind := a.noteReleased(ctx)
 	a.segments.Store(max(a.segments.Load(), a.archived))
 	a.retake()

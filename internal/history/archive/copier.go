@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 )
 
@@ -65,7 +66,7 @@ func (c *Copier) Run(ctx context.Context) {
 func (c *Copier) Copy(ctx context.Context, segments uint64) (runs.Mark, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	copies := c.Archiver.Archive.Copies(c.Archiver.Index.Lane)
+	ctx, copies := store.Steady(ctx), c.Archiver.Archive.Copies(c.Archiver.Index.Lane)
 	table, err := c.Freeze(ctx, segments)
 	if err != nil {
 		return runs.Mark{}, err

@@ -20,6 +20,8 @@ import (
 // A recovery must work while the archive is down. So its lineage inherits just what its logs have let go, which the parent is sure to have,
 // and archives the rest again. The origin names those entries, and the first node to reach the archive finds their segments.
 
+var errBehindHorizon = errors.New("the recovered logs begin before the archive's horizon")
+
 // CutOf returns the last entry that a log has let go.
 func CutOf(lane model.LaneID, snapshot wal.Snapshot) (*historypb.Position, error) {
 	if snapshot.Index == 0 {
@@ -128,8 +130,8 @@ func (a *Archive) endingAt(ctx context.Context, lane model.LaneID, cut *historyp
 			return 0, nil
 		}
 	}
-	if holes.At(0).GetExpired() {
-		return 0, fmt.Errorf("the recovered logs begin before the archive's horizon, so no more can be archived; `reprise restore` goes on from the archive: %w", index.Gone(holes[0]))
+	if holes, err = a.Holes(ctx, lane); err == nil && holes.At(0).GetExpired() {
+		return 0, fmt.Errorf("%w, so no more can be archived; `reprise restore` goes on from the archive: %w", errBehindHorizon, index.Gone(holes[0]))
 	}
 	return 0, nil
 }

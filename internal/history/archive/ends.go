@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strconv"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -48,4 +49,14 @@ func (a *Archive) CheckEnds(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// notedEnd returns the segment that a lane's note names, or 0.
+func (a *Archive) notedEnd(ctx context.Context, lane model.LaneID) uint64 {
+	var key wrapperspb.StringValue
+	if a.readMessage(ctx, a.key(fmt.Sprint(endPrefix, uint32(lane))), &key) != nil {
+		return 0
+	}
+	number, _ := leadingNumber(path.Base(key.Value))
+	return number
 }

@@ -30,6 +30,7 @@ func (a *Archive) inherit(read func(*Archive) error) error {
 
 // readOwn makes a read whose error matches ErrMissing only if the lineage is there, and its object is missing or damaged.
 func (a *Archive) readOwn(ctx context.Context, read func(context.Context) error) error {
+	ctx = store.Steady(ctx)
 	if err := a.connect(ctx); err != nil {
 		return a.ifEverSeen(err)
 	}

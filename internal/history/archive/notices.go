@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
@@ -50,6 +51,7 @@ func (a *Archive) Board(cluster Cluster, scope string) *Board {
 
 // Post writes those of the notices that the archive is not known to have, and deletes those of lapsed tokens. With neither, it makes no request.
 func (b *Board) Post(ctx context.Context, own Notices) error {
+	ctx = store.Steady(ctx)
 	news := map[string]proto.Message{}
 	for _, r := range own.Refusals {
 		if last := reshape.LatestNotice(b.known.Refusals, r.Lineage); r.Version > last.GetVersion() && !sameRefusals(r, last) {
@@ -119,6 +121,7 @@ func sameRefusals(a, b *journalpb.Topology) bool {
 
 // Read returns all that has been posted. An archive that does not bear the cluster's name has nothing.
 func (b *Board) Read(ctx context.Context) (Notices, error) {
+	ctx = store.Steady(ctx)
 	if standing, err := b.archive.Belongs(ctx, b.cluster); err != nil || !standing.Named {
 		return b.known, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
@@ -45,6 +46,7 @@ func (a *Archiver) Unrestorable() error {
 }
 
 func (a *Archiver) takeStock(ctx context.Context) error {
+	ctx = store.Steady(ctx)
 	lost, err := a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load(), nil)
 	// Archiving reports an archive that is down or not mounted, but it may be waiting for one that hangs.
 	if errors.Is(err, ErrHung) {

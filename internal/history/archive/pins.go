@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"sync"
 
@@ -48,7 +49,7 @@ func ClaimExpired(h *historypb.Horizon, c *historypb.FileClaim) bool {
 
 func (a *Archive) fileGarbage(ctx context.Context, h *historypb.Horizon, drop discard) error {
 	var mu sync.Mutex
-	used := map[string]bool{}
+	used := map[string]bool{} // It has pieces, and whole generations.
 	err := a.eachClaim(ctx, func(key string, size func() int64, c *historypb.FileClaim, damage error) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -61,7 +62,13 @@ func (a *Archive) fileGarbage(ctx context.Context, h *historypb.Horizon, drop di
 				used[fmt.Sprintf("%s%x", piecesFolder(c.Generation), name)] = true
 			}
 		}
-		return damage // It may name any piece.
+		// A damaged pin may name any piece of its generation, and a damaged claim any at all.
+		if _, suffix, isPin := strings.Cut(path.Base(key), ".pin-"); isPin && errors.Is(damage, errDamaged) {
+			generation, _ := leadingNumber(suffix)
+			used[piecesFolder(generation)] = true
+			return nil
+		}
+		return damage
 	})
 	if err != nil {
 		return err
@@ -69,14 +76,14 @@ func (a *Archive) fileGarbage(ctx context.Context, h *historypb.Horizon, drop di
 	suffixes, err := a.list(ctx, a.key("files/pieces"))
 	for _, suffix := range suffixes {
 		generation, _ := leadingNumber(strings.TrimPrefix(suffix, "-"))
-		if folder := piecesFolder(generation); err == nil && generation < h.Number {
+		if folder := piecesFolder(generation); err == nil && generation < h.Number && !used[folder] {
 			err = a.dropWhere(ctx, filesKind, folder, drop, func(name string) bool { return !used[folder+name] })
 		}
 	}
 	return err
 }
 
-// eachClaim visits the lineage's claims and pins, several at once. Of a damaged one, it gives what the name says.
+// eachClaim visits the lineage's claims and pins, several at once. Of one that is damaged, or missing though listed, it gives what the name says.
 func (a *Archive) eachClaim(ctx context.Context, visit func(key string, size func() int64, c *historypb.FileClaim, damage error) error) error {
 	jobs, err := a.list(ctx, a.key(jobFolderPrefix))
 	reading, ctx := errgroup.WithContext(ctx)
@@ -89,9 +96,9 @@ func (a *Archive) eachClaim(ctx context.Context, visit func(key string, size fun
 		reading.Go(func() (failure error) {
 			err := a.store.Walk(ctx, folder, "", func(name string, size func() int64) {
 				c := proto.CloneOf(named)
-				if err := a.readMessage(ctx, folder+name, c); err == nil || errors.Is(err, errDamaged) {
+				if err := a.readMessage(ctx, folder+name, c); err == nil || IsLoss(err) {
 					failure = errors.Join(failure, visit(folder+name, size, c, err))
-				} else if !errors.Is(err, ErrMissing) && failure == nil {
+				} else if failure == nil {
 					failure = a.unreadable(err)
 				}
 			})

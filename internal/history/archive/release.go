@@ -52,6 +52,12 @@ func (a *Archiver) compact(ctx context.Context) error {
 		if segment.End.Time > horizon && !overdue || segment.End.Index >= needed {
 			break
 		}
+		if !overdue {
+			var ripe bool
+			if ripe, failure = a.isRipe(ctx, number, keep); !ripe {
+				break
+			}
+		}
 		if number >= a.checked {
 			// A new segment must not wait long, since a disaster would lose it.
 			if number > checked && a.archived < lane.Closed() {

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 // One lineage has two runs if folders were put back and started without a recovery, and each may have been the first to archive some lane.
@@ -30,8 +31,8 @@ func (a *Archive) sharedThrough(ctx context.Context, extent []uint64, lane model
 	differs := func(epoch uint64) bool {
 		seal, _, unsealed := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, epoch)
 		marker, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, lane, epoch)
-		// Damage is left to its readers.
-		if err = cmp.Or(unsealed, err); !errors.Is(err, errDamaged) {
+		// Damage is left to its readers, and what has expired was shared.
+		if err = cmp.Or(unsealed, err); !errors.Is(err, errDamaged) && !errors.Is(err, history.ErrExpired) {
 			failure = cmp.Or(failure, err)
 		}
 		return err == nil && marker.Time != seal.Time

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
@@ -25,6 +26,7 @@ type discard func(kind, key string, size func() int64)
 
 // Sweep deletes all that the lineage's latest record does not need. It is the only way in which history leaves an archive.
 func (a *Archive) Sweep(ctx context.Context) error {
+	ctx = store.Steady(ctx)
 	h, err := a.ownHorizon(ctx)
 	if h == nil {
 		return err

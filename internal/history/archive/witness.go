@@ -42,20 +42,27 @@ func Testify(ctx context.Context, location string, cluster Cluster, lanes int) (
 	return said
 }
 
-// committed returns the last entry of the latest segment that a search finds.
+// committed returns the last entry of the latest segment that a search finds. A search ends at any that is gone, so
+// it begins at the one that was last noted, or else at the first that is kept.
 func (a *Archive) committed(ctx context.Context, lane model.LaneID) (last uint64) {
-	lacks := func(number int) bool {
-		segment, err := a.Summary(ctx, lane, uint64(number))
+	lacks := func(number uint64) bool {
+		segment, err := a.Summary(ctx, lane, number)
 		last = max(last, segment.GetEnd().GetIndex())
 		return err != nil
 	}
 	if a.connect(ctx) != nil {
 		return 0
 	}
-	first, count := int(a.inherited(lane)), 1
-	for !lacks(first + count - 1) {
-		count *= 2
+	search := func(first uint64) {
+		count := 1
+		for !lacks(first + uint64(count) - 1) {
+			count *= 2
+		}
+		sort.Search(count, func(i int) bool { return lacks(first + uint64(i)) })
 	}
-	sort.Search(count, func(i int) bool { return lacks(first + i) })
+	if search(max(a.notedEnd(ctx, lane), a.inherited(lane))); last == 0 {
+		holes, _ := a.ownHoles(ctx, lane) // It tells what it can.
+		search(holes.Skip(a.inherited(lane)))
+	}
 	return last
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
 
 // claimLag bounds how long after its time a claim can be acknowledged.
@@ -69,7 +70,7 @@ func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.F
 
 // archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged.
 func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *reprisev1.FileLayout) error {
-	kept := s.config.Archive
+	ctx, kept := store.Steady(ctx), s.config.Archive
 	if err := kept.TakesFiles(ctx); err != nil {
 		return err
 	}
@@ -104,27 +105,50 @@ func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *r
 	return kept.WriteClaim(ctx, keyOf(c, file), alone)
 }
 
-func (s *Store) isArchived(ctx context.Context, c *historypb.FileClaim) bool {
-	return !slices.ContainsFunc(c.Files, func(file *reprisev1.FileLayout) bool { return !s.config.Archive.HasClaim(ctx, keyOf(c, file)) })
+// wait returns how long it is until the archive has had a claim's files for a period.
+func (s *Store) wait(ctx context.Context, c *historypb.FileClaim, period time.Duration) (longest time.Duration, _ error) {
+	for _, file := range c.Files {
+		wait, err := s.config.Archive.ClaimWait(ctx, keyOf(c, file), period)
+		if err != nil {
+			return 0, err
+		}
+		longest = max(longest, wait)
+	}
+	return longest, nil
 }
 
-// mayRelease returns the test of whether a claim is now left to the archive, which is the same as for the log's entries.
-func (s *Store) mayRelease() func(*historypb.FileClaim) bool {
-	free, err := s.config.Disk.Free()
-	crowded, before := err == nil && free < archive.LowDiskBytes, time.Now().Add(-s.config.KeepLocal).UnixNano()
-	return func(c *historypb.FileClaim) bool { return s.config.Archive != nil && (crowded || c.Time < before) }
+// isLeftToArchive reports whether a node that lacks a claim need not fetch it.
+func (s *Store) isLeftToArchive(ctx context.Context, c *historypb.FileClaim) bool {
+	keep := s.keepLocal()
+	if !s.isOld(c, keep) || slices.ContainsFunc(c.Files, func(file *reprisev1.FileLayout) bool { return !s.config.Archive.HasClaim(ctx, keyOf(c, file)) }) {
+		return false
+	}
+	wait, err := s.wait(ctx, c, keep)
+	return wait == 0 && err == nil
+}
+
+// keepLocal returns how long the node now keeps what is archived, which is the same as for the log's entries.
+func (s *Store) keepLocal() time.Duration {
+	if free, err := s.config.Disk.Free(); err == nil && free < archive.LowDiskBytes {
+		return 0
+	}
+	return s.config.KeepLocal
+}
+
+func (s *Store) isOld(c *historypb.FileClaim, keep time.Duration) bool {
+	return s.config.Archive != nil && (keep == 0 || c.Time < time.Now().Add(-keep).UnixNano())
 }
 
 // release drops the claims that are left to the archive. No node can know that its copy is not the last, so each reads the archive's.
 func (s *Store) release(ctx context.Context) error {
-	due := s.mayRelease()
+	keep := s.keepLocal()
 	for _, c := range s.shelf.all() {
 		isLost := func(file *reprisev1.FileLayout) bool {
 			_, lost := s.lost.Load(keyOf(c.FileClaim, file))
 			return lost
 		}
-		if due(c.FileClaim) && !slices.ContainsFunc(c.Files, isLost) {
-			if err := s.releaseClaim(ctx, c); err != nil {
+		if s.isOld(c.FileClaim, keep) && (keep == 0 || time.Now().After(c.keptUntil)) && !slices.ContainsFunc(c.Files, isLost) {
+			if err := s.releaseClaim(ctx, c, keep); err != nil {
 				return err
 			}
 		}
@@ -132,13 +156,25 @@ func (s *Store) release(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) releaseClaim(ctx context.Context, c *claim) error {
-	for _, file := range c.Files {
-		if err := s.archiveFile(ctx, c.FileClaim, file); err != nil {
+func (s *Store) releaseClaim(ctx context.Context, c *claim, keep time.Duration) error {
+	ctx = store.Steady(ctx)
+	// The first look only saves reading the files twice.
+	wait, _ := s.wait(ctx, c.FileClaim, keep)
+	if waited := !c.keptUntil.IsZero(); wait == 0 || waited {
+		for _, file := range c.Files {
+			if err := s.archiveFile(ctx, c.FileClaim, file); err != nil {
+				return err
+			}
+		}
+		var err error
+		if wait, err = s.wait(ctx, c.FileClaim, keep); err != nil {
 			return err
+		} else if wait == 0 || waited {
+			s.shelf.changing.Lock()
+			defer s.shelf.changing.Unlock()
+			return s.shelf.drop(c, true)
 		}
 	}
-	s.shelf.changing.Lock()
-	defer s.shelf.changing.Unlock()
-	return s.shelf.drop(c, true)
+	c.keptUntil = time.Now().Add(wait)
+	return nil
 }

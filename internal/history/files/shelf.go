@@ -58,6 +58,8 @@ type claim struct {
 	id hash
 	// since is when it came, or zero if that was before the node started.
 	since time.Time
+	// keptUntil, once known, is when the archive has had it for long enough. Only release uses it.
+	keptUntil time.Time
 	// askedAt is the time of its latest retry, which may be the first that was acknowledged.
 	askedAt atomic.Int64
 	// seenAt has, for each other node, the run in which it had the claim whole. It needs the spreader's lock.

@@ -259,7 +259,7 @@ func (s *Store) adopt(ctx context.Context, c *historypb.FileClaim) (*historypb.C
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	released := s.hasExpired(c) || s.mayRelease()(c) && s.isArchived(ctx, c)
+	released := s.hasExpired(c) || s.isLeftToArchive(ctx, c)
 	if !released {
 		if err := s.fetch(ctx, c); err != nil {
 			return nil, err

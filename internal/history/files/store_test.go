@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -311,4 +313,29 @@ func TestResearchersTakeTurnsAtThePace(t *testing.T) {
 			t.Errorf("a piece waited for %v of another's; error %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestAnOldFileStaysWhileItsUploadIsYoung(t *testing.T) {
+	location := t.TempDir()
+	kept, err := archive.Open(location)
+	c := newCluster(t, Config{Archive: kept})
+	c.must(err)
+	n := c.nodes[0]
+	c.must(n.save(alice, small))
+	c.settle()
+	stays := func() bool {
+		n.shelf.all()[0].Time = 1
+		c.must(n.release(t.Context()))
+		return len(n.shelf.all()) > 0
+	}
+	if !stays() {
+		t.Fatal("a new archive has the only copy")
+	}
+	claims, _ := filepath.Glob(filepath.Join(location, "files", "job-*", "*"))
+	for _, name := range claims {
+		c.must(os.Chtimes(name, time.Time{}, time.Now().Add(-2*archive.DefaultKeepLocal)))
+	}
+	if n.start(); stays() {
+		t.Error("a restart has begun the wait again")
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
@@ -41,6 +42,7 @@ type Collector struct {
 
 // Collect returns once the archive holds nothing that had expired by a state of the journal's horizon.
 func (c *Collector) Collect(ctx context.Context, wanted *journalpb.GridHorizon) error {
+	ctx = store.Steady(ctx)
 	for {
 		base, err := Own(ctx, c.Archive, c.Source)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -84,6 +85,7 @@ func Node(ctx context.Context, o Options) (End, error) {
 	if held, err := o.FS.List(wal.Dir); len(held) > 0 || err != nil {
 		return End{}, errors.Join(fmt.Errorf("%s already holds a journal; restore into a new folder", o.Dir), err)
 	}
+	ctx = store.Steady(ctx)
 	own, err := archive.Open(o.Archive)
 	if err != nil {
 		return End{}, err

@@ -74,7 +74,8 @@ func (b *bucket) use(ctx context.Context, key string, call func(*blob.Bucket) er
 		return silence{}
 	case refusedWith(err, "NoSuchBucket"):
 		return ErrAbsent
-	case gcerrors.Code(err) == gcerrors.NotFound, refusedWith(err, "InvalidRange"):
+	// A bare 404 may be a proxy's, and says nothing of the object.
+	case refusedWith(err, "NoSuchKey"), refusedWith(err, "InvalidRange"):
 		return missing(key)
 	}
 	return err
@@ -86,7 +87,15 @@ func refusedWith(err error, code string) bool {
 }
 
 func (b *bucket) Read(ctx context.Context, key string, to io.Writer) error {
-	return b.use(ctx, key, func(opened *blob.Bucket) error { return opened.Download(ctx, key, to, nil) })
+	return b.use(ctx, key, func(opened *blob.Bucket) error {
+		reader, err := opened.NewReader(ctx, key, nil)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		_, err = io.Copy(to, reader)
+		return err
+	})
 }
 
 func (b *bucket) ReadRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {

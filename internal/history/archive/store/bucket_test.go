@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -122,4 +124,28 @@ func TestEveryReadOfASilentStoreIsSoonGivenUp(t *testing.T) {
 		})
 	}
 	reads.Wait()
+}
+
+func TestOnlyTheStoresOwnWordMakesAnObjectMissing(t *testing.T) {
+	s := served(t, func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) == "gone" {
+			refuse(w, http.StatusNotFound, "NoSuchKey")
+		} else {
+			w.WriteHeader(http.StatusNotFound)
+		}
+	})
+	for _, key := range []string{"gone", "behind-a-proxy"} {
+		if err := s.Read(t.Context(), key, io.Discard); err == nil || errors.Is(err, ErrMissing) != (key == "gone") {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+}
+
+func TestAListingNeedsNoDates(t *testing.T) {
+	s := served(t, func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "<ListBucketResult><Contents><Key>origin</Key></Contents></ListBucketResult>")
+	})
+	if names, err := s.List(t.Context(), ""); err != nil || !slices.Equal(names, []string{"origin"}) {
+		t.Error(names, err)
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func (b *bucket) Delete(ctx context.Context, key string) error {
-	if err := b.use(ctx, key, func(opened *blob.Bucket) error { return opened.Delete(ctx, key) }); !errors.Is(err, ErrMissing) {
+	if err := b.use(ctx, key, func(opened *blob.Bucket) error { return opened.Delete(ctx, key) }); !errors.Is(err, ErrMissing) && !refusedWith(err, "NotFound") {
 		return err
 	}
 	return nil
@@ -18,10 +18,10 @@ func (b *bucket) Delete(ctx context.Context, key string) error {
 
 func (f *folder) Delete(ctx context.Context, key string) error {
 	return f.watchdog.do(ctx, func() error {
-		if err := os.Remove(f.file(key)); !errors.Is(err, fs.ErrNotExist) {
+		if err := f.inside(ctx, func(root *os.Root) error { return root.Remove(key) }); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return f.checkPresent()
+		return nil
 	})
 }
 

@@ -9,8 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"sync"
+
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // folder is a store whose calls all pass a watchdog, so that they end even if its server hangs.
@@ -23,38 +24,27 @@ func (f *folder) Location() string { return f.path }
 func (f *folder) Close() error     { return nil }
 
 func (f *folder) Make(ctx context.Context) error {
-	return f.watchdog.try(ctx, func() error { return os.MkdirAll(f.path, 0o700) })
+	return f.watchdog.try(ctx, func() error { return disk.MakeDir(f.path) })
 }
 
-func (f *folder) file(key string) string { return filepath.Join(f.path, key) }
-
-func (f *folder) checkPresent() error {
-	_, err := os.Stat(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return ErrAbsent
-	}
-	return err
-}
-
-func (f *folder) read(key string, use func(*os.File) error) error {
-	file, err := os.Open(f.file(key))
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = f.checkPresent(); err == nil {
-			err = missing(key)
+func (f *folder) read(ctx context.Context, key string, use func(*os.File) error) error {
+	return f.inside(ctx, func(root *os.Root) error {
+		file, err := root.Open(key)
+		if errors.Is(err, fs.ErrNotExist) {
+			return missing(key)
+		} else if err != nil {
+			return err
 		}
-	}
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return use(file)
+		defer file.Close()
+		return use(file)
+	})
 }
 
 func (f *folder) Read(ctx context.Context, key string, to io.Writer) error {
 	lent := &lentWriter{to: to}
 	defer lent.takeBack()
 	return f.watchdog.try(ctx, func() error {
-		return f.read(key, func(file *os.File) error {
+		return f.read(ctx, key, func(file *os.File) error {
 			_, err := io.Copy(lent, file)
 			return err
 		})
@@ -64,7 +54,7 @@ func (f *folder) Read(ctx context.Context, key string, to io.Writer) error {
 func (f *folder) ReadRange(ctx context.Context, key string, offset, size uint64) ([]byte, error) {
 	return ask(ctx, f.watchdog, func() ([]byte, error) {
 		data := make([]byte, size)
-		return data, f.read(key, func(file *os.File) error {
+		return data, f.read(ctx, key, func(file *os.File) error {
 			_, err := file.ReadAt(data, int64(offset))
 			if errors.Is(err, io.EOF) {
 				return missing(key)
@@ -79,32 +69,33 @@ func (f *folder) Create(ctx context.Context, key string, data []byte) error {
 }
 
 func (f *folder) Write(ctx context.Context, key string, fill func(io.Writer) error) error {
-	return f.write(ctx, key, fill, os.Rename)
+	return f.write(ctx, key, fill, (*os.Root).Rename)
 }
 
 // nameOnce links, since two processes that looked and then renamed could each read back its own file.
 // A file system that has no links is left with that.
-func nameOnce(temporary, name string) error {
-	if err := os.Link(temporary, name); err == nil || errors.Is(err, fs.ErrExist) {
+func nameOnce(root *os.Root, temporary, name string) error {
+	if err := root.Link(temporary, name); err == nil || errors.Is(err, fs.ErrExist) {
 		return nil
 	}
-	if _, err := os.Stat(name); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := root.Stat(name); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.Rename(temporary, name)
+	return root.Rename(temporary, name)
 }
 
 // write syncs a file before it gets its name, so that a power cut leaves no empty object.
-func (f *folder) write(ctx context.Context, key string, fill func(io.Writer) error, name func(from, to string) error) error {
-	temporary := f.file(key) + "." + rand.Text() + ".tmp"
-	file, err := ask(ctx, f.watchdog, func() (*os.File, error) {
-		if err := f.checkPresent(); err != nil {
-			return nil, err
-		}
-		if err := os.MkdirAll(filepath.Dir(temporary), 0o700); err != nil {
-			return nil, err
-		}
-		return os.Create(temporary)
+func (f *folder) write(ctx context.Context, key string, fill func(io.Writer) error, name func(root *os.Root, from, to string) error) error {
+	ctx = Steady(ctx)
+	temporary := key + "." + rand.Text() + ".tmp"
+	file, err := ask(ctx, f.watchdog, func() (file *os.File, err error) {
+		err = f.inside(ctx, func(root *os.Root) (err error) {
+			if err = root.MkdirAll(path.Dir(key), 0o700); err == nil {
+				file, err = root.Create(temporary)
+			}
+			return err
+		})
+		return file, err
 	})
 	if err != nil {
 		return err
@@ -114,19 +105,21 @@ func (f *folder) write(ctx context.Context, key string, fill func(io.Writer) err
 			if err := errors.Join(file.Sync(), file.Close(), ctx.Err()); err != nil {
 				return err
 			}
-			return name(temporary, f.file(key))
+			return f.inside(ctx, func(root *os.Root) error { return name(root, temporary, key) })
 		})
 	}
-	if f.discard(ctx, file); err != nil {
+	if f.discard(ctx, file, temporary); err != nil {
 		return err
 	}
 	return f.Sync(ctx, key)
 }
 
 // discard begins even if the folder is silent, so that the temporary file goes once it answers. One that stays does no harm.
-func (f *folder) discard(ctx context.Context, temporary *os.File) {
+func (f *folder) discard(ctx context.Context, temporary *os.File, key string) {
 	gone := make(chan error, 1)
-	go func() { gone <- errors.Join(temporary.Close(), os.Remove(temporary.Name())) }()
+	go func() {
+		gone <- errors.Join(temporary.Close(), f.inside(ctx, func(root *os.Root) error { return root.Remove(key) }))
+	}()
 	_ = f.watchdog.try(ctx, func() error { return <-gone })
 }
 
@@ -135,8 +128,8 @@ func (f *folder) Sync(ctx context.Context, key string) error {
 	for ; key != "."; key = path.Dir(key) {
 		names = append(names, key)
 	}
-	for _, name := range append(names, ".", "..") {
-		if err := f.watchdog.do(ctx, func() error { return f.read(name, (*os.File).Sync) }); err != nil {
+	for _, name := range append(names, ".") {
+		if err := f.watchdog.do(ctx, func() error { return f.read(ctx, name, (*os.File).Sync) }); err != nil {
 			return err
 		}
 	}

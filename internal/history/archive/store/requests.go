@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -26,7 +27,8 @@ func tune(o *s3.Options) {
 	// The SDK would log every read that comes without a checksum of the store's. All that is read has one of the archive's.
 	o.DisableLogOutputChecksumValidationSkipped = true
 	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
-		return stack.Initialize.Add(middleware.InitializeMiddlewareFunc("abortAnyway", abortAnyway), middleware.Before)
+		return errors.Join(stack.Initialize.Add(middleware.InitializeMiddlewareFunc("abortAnyway", abortAnyway), middleware.Before),
+			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("dateListing", dateListing), middleware.Before))
 	})
 }
 
@@ -55,4 +57,15 @@ func abortAnyway(ctx context.Context, in middleware.InitializeInput, next middle
 		defer cancel()
 	}
 	return next.HandleInitialize(ctx, in)
+}
+
+// dateListing gives a date to each listed object that lacks one, since the library would panic.
+func dateListing(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
+	out, metadata, err := next.HandleInitialize(ctx, in)
+	if listing, lists := out.Result.(*s3.ListObjectsV2Output); lists && err == nil {
+		for i, object := range listing.Contents {
+			listing.Contents[i].LastModified = cmp.Or(object.LastModified, new(time.Time))
+		}
+	}
+	return out, metadata, err
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 var (
@@ -28,6 +29,8 @@ type Store interface {
 	// Read copies an object. It does not use the writer after it has returned.
 	Read(ctx context.Context, key string, to io.Writer) error
 	ReadRange(ctx context.Context, key string, offset, size uint64) ([]byte, error)
+	// Written returns when an object was, by the store's clock.
+	Written(ctx context.Context, key string) (time.Time, error)
 	// Create writes an object unless it exists. Of several that are created at once, all readers get the same.
 	Create(ctx context.Context, key string, data []byte) error
 	// Write replaces an object with what fill writes. If fill fails, nothing is left of that.

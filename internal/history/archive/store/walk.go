@@ -54,15 +54,20 @@ func (b *bucket) Walk(ctx context.Context, prefix, from string, visit Visit) err
 
 func (f *folder) Walk(ctx context.Context, prefix, from string, visit Visit) error {
 	dir, start := path.Split(prefix)
-	opened, err := ask(ctx, f.watchdog, func() (*os.File, error) { return os.Open(f.file(dir)) })
+	root, err := ask(ctx, f.watchdog, func() (*os.Root, error) { return f.open(ctx) })
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	opened, err := ask(ctx, f.watchdog, func() (*os.File, error) { return openListing(root, path.Clean(dir)) })
 	if errors.Is(err, fs.ErrNotExist) {
-		return f.watchdog.try(ctx, f.checkPresent)
+		return nil
 	} else if err != nil {
 		return err
 	}
 	defer func() { go opened.Close() }() // It waits for a read that hangs.
 	for {
-		files, err := ask(ctx, f.watchdog, func() ([]fs.DirEntry, error) { return nextObjects(opened, listedAtOnce) })
+		files, err := ask(ctx, f.watchdog, func() ([]fs.DirEntry, error) { return nextObjects(root, dir, opened, listedAtOnce) })
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -76,26 +81,41 @@ func (f *folder) Walk(ctx context.Context, prefix, from string, visit Visit) err
 	}
 }
 
+// openListing is root.Open for a large folder. Listing what that returns would cost a call for each entry.
+func openListing(root *os.Root, folder string) (*os.File, error) {
+	want, err := root.Stat(folder)
+	if err != nil {
+		return nil, err
+	}
+	if dir, err := os.Open(filepath.Join(root.Name(), folder)); err == nil {
+		if got, err := dir.Stat(); err == nil && os.SameFile(got, want) {
+			return dir, nil
+		}
+		_ = dir.Close() // It was only read.
+	}
+	return root.Open(folder)
+}
+
 // nextObjects reads so many entries, and returns the objects and the folders that hold one.
 // A write makes its folder first, and a bucket would list nothing until the write has ended.
-func nextObjects(dir *os.File, entries int) ([]fs.DirEntry, error) {
+func nextObjects(root *os.Root, folder string, dir *os.File, entries int) ([]fs.DirEntry, error) {
 	files, err := dir.ReadDir(entries)
 	return slices.DeleteFunc(files, func(file fs.DirEntry) bool {
 		if file.IsDir() {
-			return holdsNothing(filepath.Join(dir.Name(), file.Name()))
+			return holdsNothing(root, path.Join(folder, file.Name()))
 		}
 		return path.Ext(file.Name()) == ".tmp"
 	}), err
 }
 
-func holdsNothing(folder string) bool {
-	dir, err := os.Open(folder)
+func holdsNothing(root *os.Root, folder string) bool {
+	dir, err := root.Open(folder)
 	if err != nil {
 		return errors.Is(err, fs.ErrNotExist)
 	}
 	defer dir.Close()
 	for {
-		if found, err := nextObjects(dir, 1); len(found) > 0 || err != nil {
+		if found, err := nextObjects(root, folder, dir, 1); len(found) > 0 || err != nil {
 			return errors.Is(err, io.EOF)
 		}
 	}

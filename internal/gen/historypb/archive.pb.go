@@ -34,7 +34,9 @@ type Receipt struct {
 	// The LaneState after the segment's last entry.
 	State *Section `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// In place of frames, for a data lane under semantics 2.
-	Stripes       []*Frame `protobuf:"bytes,6,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	Stripes []*Frame `protobuf:"bytes,6,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// The claims on the files that were saved in the segment's time, by their names under files/.
+	Files         []string `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Receipt) GetState() *Section {
 func (x *Receipt) GetStripes() []*Frame {
 	if x != nil {
 		return x.Stripes
+	}
+	return nil
+}
+
+func (x *Receipt) GetFiles() []string {
+	if x != nil {
+		return x.Files
 	}
 	return nil
 }
@@ -509,7 +518,10 @@ type TableRun struct {
 	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	Size   uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// The list's XXH64. It has that of each block.
-	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Its object, within the lineage, and that object's SHA-256. Earlier releases wrote neither, and named a run by its size and checksum.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Sha256        []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +575,20 @@ func (x *TableRun) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *TableRun) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TableRun) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
 }
 
 // A journal node's file "origin": a copy of its archive's, for the archive that takes the place of a lost one.
@@ -632,14 +658,15 @@ var File_reprise_history_v1_archive_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/archive.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xe6\x01\n" +
+	" reprise/history/v1/archive.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\x1a\x1dreprise/journal/v1/lane.proto\"\xfc\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x121\n" +
 	"\x06frames\x18\x04 \x03(\v2\x19.reprise.history.v1.FrameR\x06frames\x121\n" +
 	"\x05state\x18\x05 \x01(\v2\x1b.reprise.history.v1.SectionR\x05state\x123\n" +
-	"\astripes\x18\x06 \x03(\v2\x19.reprise.history.v1.FrameR\astripes\"\xa9\x01\n" +
+	"\astripes\x18\x06 \x03(\v2\x19.reprise.history.v1.FrameR\astripes\x12\x14\n" +
+	"\x05files\x18\a \x03(\tR\x05files\"\xa9\x01\n" +
 	"\x05Frame\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x125\n" +
@@ -673,11 +700,13 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
 	"\bsegments\x18\x02 \x01(\x04R\bsegments\x12\x12\n" +
 	"\x04mark\x18\x03 \x03(\x04R\x04mark\x120\n" +
-	"\x04runs\x18\x04 \x03(\v2\x1c.reprise.history.v1.TableRunR\x04runs\"R\n" +
+	"\x04runs\x18\x04 \x03(\v2\x1c.reprise.history.v1.TableRunR\x04runs\"~\n" +
 	"\bTableRun\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"r\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
+	"\x06sha256\x18\x05 \x01(\fR\x06sha256\"r\n" +
 	"\n" +
 	"KeptOrigin\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +

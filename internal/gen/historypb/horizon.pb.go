@@ -41,7 +41,11 @@ type Horizon struct {
 	// The change of the journal's horizon that it has caught up with.
 	ChangedEpoch uint64 `protobuf:"varint,9,opt,name=changed_epoch,json=changedEpoch,proto3" json:"changed_epoch,omitempty"`
 	// The lineage that wrote it. Its heirs read it until they have one of their own.
-	Lineage       string `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage string `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The record's own copy of the catalog, which shares no object with the others. Format 1 has none.
+	Catalog *TableCopy `protobuf:"bytes,11,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// The ancestors whose whole history this lineage holds. Only they lose what it does not need.
+	Continued     []string `protobuf:"bytes,12,rep,name=continued,proto3" json:"continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +148,20 @@ func (x *Horizon) GetLineage() string {
 		return x.Lineage
 	}
 	return ""
+}
+
+func (x *Horizon) GetCatalog() *TableCopy {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
+}
+
+func (x *Horizon) GetContinued() []string {
+	if x != nil {
+		return x.Continued
+	}
+	return nil
 }
 
 type KeptJob struct {
@@ -468,7 +486,7 @@ var File_reprise_history_v1_horizon_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_horizon_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/horizon.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/segment.proto\"\xbc\x02\n" +
+	" reprise/history/v1/horizon.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/history/v1/segment.proto\"\x93\x03\n" +
 	"\aHorizon\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -480,7 +498,9 @@ const file_reprise_history_v1_horizon_proto_rawDesc = "" +
 	"\x06number\x18\b \x01(\x04R\x06number\x12#\n" +
 	"\rchanged_epoch\x18\t \x01(\x04R\fchangedEpoch\x12\x18\n" +
 	"\alineage\x18\n" +
-	" \x01(\tR\alineage\"m\n" +
+	" \x01(\tR\alineage\x127\n" +
+	"\acatalog\x18\v \x01(\v2\x1d.reprise.history.v1.TableCopyR\acatalog\x12\x1c\n" +
+	"\tcontinued\x18\f \x03(\tR\tcontinued\"m\n" +
 	"\aKeptJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vstart_epoch\x18\x02 \x01(\x04R\n" +
@@ -525,20 +545,22 @@ var file_reprise_history_v1_horizon_proto_goTypes = []any{
 	(*ExtractTable)(nil),     // 3: reprise.history.v1.ExtractTable
 	(*CellPast)(nil),         // 4: reprise.history.v1.CellPast
 	(*ExtractTable_Row)(nil), // 5: reprise.history.v1.ExtractTable.Row
-	(*Section)(nil),          // 6: reprise.history.v1.Section
+	(*TableCopy)(nil),        // 6: reprise.history.v1.TableCopy
+	(*Section)(nil),          // 7: reprise.history.v1.Section
 }
 var file_reprise_history_v1_horizon_proto_depIdxs = []int32{
 	1, // 0: reprise.history.v1.Horizon.jobs:type_name -> reprise.history.v1.KeptJob
 	2, // 1: reprise.history.v1.Horizon.extracts:type_name -> reprise.history.v1.Extract
-	6, // 2: reprise.history.v1.Extract.table:type_name -> reprise.history.v1.Section
-	5, // 3: reprise.history.v1.ExtractTable.markers:type_name -> reprise.history.v1.ExtractTable.Row
-	5, // 4: reprise.history.v1.ExtractTable.cells:type_name -> reprise.history.v1.ExtractTable.Row
-	6, // 5: reprise.history.v1.ExtractTable.Row.section:type_name -> reprise.history.v1.Section
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 2: reprise.history.v1.Horizon.catalog:type_name -> reprise.history.v1.TableCopy
+	7, // 3: reprise.history.v1.Extract.table:type_name -> reprise.history.v1.Section
+	5, // 4: reprise.history.v1.ExtractTable.markers:type_name -> reprise.history.v1.ExtractTable.Row
+	5, // 5: reprise.history.v1.ExtractTable.cells:type_name -> reprise.history.v1.ExtractTable.Row
+	7, // 6: reprise.history.v1.ExtractTable.Row.section:type_name -> reprise.history.v1.Section
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_horizon_proto_init() }
@@ -546,6 +568,7 @@ func file_reprise_history_v1_horizon_proto_init() {
 	if File_reprise_history_v1_horizon_proto != nil {
 		return
 	}
+	file_reprise_history_v1_archive_proto_init()
 	file_reprise_history_v1_segment_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -60,6 +60,8 @@ type Archive struct {
 	pin *historypb.Origin
 	// lost has the segments whose loss the operator has accepted.
 	lost []*historypb.Hole
+	// isCopy says that a restore has copied the lineage into the archive of its heir, which alone reads it.
+	isCopy bool
 	// heirs has the lineages whose origins have led to this one, each after its location.
 	heirs []string
 

@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -18,6 +21,9 @@ import (
 // A lane's table is the catalog, or for a data lane, the map of its cells. A copy of it is a small object that names runs, and
 // copies share the runs that have not changed. Its name counts the segments that it covers, in groups of three digits,
 // so that three short listings find the latest.
+//
+// A request to delete may arrive at any later time, so no name that a sweep may have deleted is used again. A run's name
+// therefore ends with the number of the horizon's latest record, unless a copy that this record keeps has named it already.
 
 // Copies are those of one lane's table.
 type Copies struct {
@@ -38,8 +44,33 @@ func (c Copies) key(segments uint64) string {
 	return fmt.Sprintf("%s%03d/%03d/%03d", c.prefix(), segments/copiesInTopFolder, segments/copiesInFolder%copiesInFolder, segments%copiesInFolder)
 }
 
-func (c Copies) runKey(run *historypb.TableRun) string {
-	return c.archive.key(fmt.Sprintf("runs-%d/%d-%016x", c.lane, run.Offset+run.Size, run.Checksum))
+// runName returns the name of a run's object within its lineage.
+func (c Copies) runName(run *historypb.TableRun) string {
+	return cmp.Or(run.Name, c.runsFolder()+runID(run))
+}
+
+func (c Copies) runKey(run *historypb.TableRun) string { return c.archive.key(c.runName(run)) }
+
+func (c Copies) runsFolder() string { return fmt.Sprintf("runs-%d/", c.lane) }
+
+func runID(run *historypb.TableRun) string {
+	return fmt.Sprintf("%d-%016x", run.Offset+run.Size, run.Checksum)
+}
+
+// recordOf returns the number of the record that a run's name ends with, or 0.
+func recordOf(name string) uint64 {
+	number, _ := leadingNumber(strings.TrimPrefix(path.Ext(name), "."))
+	return number
+}
+
+// Spare implements runs.Shelf.
+func (c Copies) Spare(ctx context.Context) (spare *historypb.TableCopy, err error) {
+	if c.lane == model.ControlLane {
+		var h *historypb.Horizon
+		h, err = c.archive.Horizon(ctx)
+		spare = h.GetCatalog()
+	}
+	return spare, err
 }
 
 // descend visits the lineage's own copies from a count of segments down, for as long as visit asks for more. It passes over damaged ones.
@@ -114,9 +145,10 @@ func runTimeout(run *historypb.TableRun) time.Duration {
 	return uploadTimeout + time.Duration(run.Offset>>20)*time.Second
 }
 
-// Before returns the keys of the copies that cover no more than so many segments, and first, of the runs that only those name.
+// Before returns the keys of the copies that cover no more than so many segments, and first, of the runs that only those name,
+// and that were written before a record.
 // It returns none unless a later copy can be read. It reads every copy.
-func (c Copies) Before(ctx context.Context, segments uint64) (keys []string, _ error) {
+func (c Copies) Before(ctx context.Context, segments, record uint64) (keys []string, _ error) {
 	seen, later := map[string]bool{}, false
 	var copies []string
 	err := c.descend(ctx, math.MaxUint64, func(found *historypb.TableCopy) bool {
@@ -126,7 +158,7 @@ func (c Copies) Before(ctx context.Context, segments uint64) (keys []string, _ e
 		}
 		for _, run := range found.Runs {
 			if key := c.runKey(run); !seen[key] {
-				if seen[key] = true; !stays {
+				if seen[key] = true; !stays && recordOf(key) < record {
 					keys = append(keys, key)
 				}
 			}

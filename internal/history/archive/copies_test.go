@@ -3,10 +3,13 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -49,10 +52,10 @@ func checkCopies(t *testing.T, location string) {
 	want(0, 15, math.MaxUint64)
 
 	// Every run is still part of the latest copy.
-	if keys, err := copies.Before(t.Context(), 999); err != nil || !slices.Equal(keys, []string{copies.key(999), copies.key(16)}) {
+	if keys, err := copies.Before(t.Context(), 999, 1); err != nil || !slices.Equal(keys, []string{copies.key(999), copies.key(16)}) {
 		t.Errorf("%v may go, %v", keys, err)
 	}
-	if keys, err := copies.Before(t.Context(), counts[3]); err != nil || len(keys) > 0 {
+	if keys, err := copies.Before(t.Context(), counts[3], 1); err != nil || len(keys) > 0 {
 		t.Errorf("%v may go though no copy would stay, %v", keys, err)
 	}
 
@@ -70,5 +73,21 @@ func checkCopies(t *testing.T, location string) {
 	if _, err := restarted.Copy(t.Context(), counts[3]); err != nil {
 		t.Fatal(err)
 	}
+	want(4, math.MaxUint64, math.MaxUint64)
+
+	// The horizon trusts no earlier reading.
+	noError(t, kept.store.Write(t.Context(), copies.runKey(latest.Runs[3]), store.Bytes(file.Bytes())))
+	spare, err := restarted.CopyTwice(t.Context(), counts[3], nil)
+	noError(t, err)
+	want(4, math.MaxUint64, math.MaxUint64)
+
+	// A record's copy needs no other's runs, and no later copy uses the names that the record lets go.
+	noError(t, kept.ProposeHorizon(t.Context(), &historypb.Horizon{Number: 1, Segments: []uint64{0, counts[3]}, Catalog: spare}))
+	_, err = restarted.Copy(t.Context(), counts[3]+1)
+	for _, run := range latest.Runs {
+		noError(t, errors.Join(err, kept.store.Delete(t.Context(), copies.runKey(run))))
+	}
+	want(4, math.MaxUint64, math.MaxUint64)
+	copies = kept.Copies(model.ControlLane)
 	want(4, math.MaxUint64, math.MaxUint64)
 }

@@ -23,7 +23,7 @@ import (
 const (
 	horizonFolder, extractFolder = "horizon/", "extracts/"
 	twinSuffix                   = ".twin"
-	horizonFormat                = 1
+	horizonFormat                = 2
 )
 
 func (a *Archive) horizonKey(number uint64) string {
@@ -65,7 +65,7 @@ func (a *Archive) ownHorizon(ctx context.Context) (*historypb.Horizon, error) {
 			case errors.Is(err, ErrMissing), errors.Is(err, errDamaged):
 			case err != nil:
 				return nil, a.unreadable(err)
-			case h.Format != horizonFormat:
+			case h.Format > horizonFormat:
 				return nil, fmt.Errorf("the archive's horizon has format %d, and this release reads format %d; upgrade this node", h.Format, horizonFormat)
 			default:
 				return h, nil
@@ -101,7 +101,7 @@ func (a *Archive) Shares(h *historypb.Horizon) (shares, known bool) {
 
 // ProposeHorizon creates a record, unless another has taken its number.
 func (a *Archive) ProposeHorizon(ctx context.Context, h *historypb.Horizon) error {
-	if _, err := a.sweepable(ctx); err != nil {
+	if _, err := a.sweepable(ctx, h); err != nil {
 		return err
 	}
 	h.Format, h.Lineage = horizonFormat, a.Lineage()

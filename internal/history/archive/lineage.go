@@ -130,7 +130,7 @@ func (a *Archive) Lineages(ctx context.Context) ([]Lineage, error) {
 			}
 		}
 	}
-	return all, nil
+	return all, a.markSwept(ctx, all)
 }
 
 func (a *Archive) describeEnd(ctx context.Context, at *historypb.Origin, l *Lineage) error {

@@ -39,8 +39,8 @@ func (a *Archive) Sweep(ctx context.Context) error {
 	}
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(a.store.Width())
-	err = a.eachGarbage(ctx, h, func(_, key string, _ func() int64) {
-		deleting.Go(func() error { return a.delete(ctx, key) })
+	err = a.eachGarbage(ctx, h, func(holder *Archive, _, key string, _ func() int64) {
+		deleting.Go(func() error { return holder.delete(ctx, key) })
 	})
 	if failure := deleting.Wait(); failure != nil {
 		return fmt.Errorf("archive %s: %w", a.location, failure)
@@ -64,7 +64,7 @@ func (a *Archive) delete(ctx context.Context, key string) error {
 // Garbage sums up what Sweep would delete if a record were the latest.
 func (a *Archive) Garbage(ctx context.Context, h *historypb.Horizon) (all []*reprisev1.Garbage, _ error) {
 	sums := map[string]*reprisev1.Garbage{}
-	err := a.eachGarbage(ctx, h, func(kind, _ string, size func() int64) {
+	err := a.eachGarbage(ctx, h, func(_ *Archive, kind, _ string, size func() int64) {
 		sums[kind] = &reprisev1.Garbage{Kind: kind, Objects: sums[kind].GetObjects() + 1, Bytes: sums[kind].GetBytes() + uint64(size())}
 	})
 	for _, kind := range slices.Sorted(maps.Keys(sums)) {
@@ -73,17 +73,20 @@ func (a *Archive) Garbage(ctx context.Context, h *historypb.Horizon) (all []*rep
 	return all, err
 }
 
-// sweepable returns the lineages whose objects no other history needs: this one, and unless it has cousins, its ancestors in the same archive.
-func (a *Archive) sweepable(ctx context.Context) (line []*Archive, _ error) {
+// sweepable returns the lineages whose objects no other history needs: this one, and unless it has cousins, the ancestors
+// that a record continues, and those that a restore has copied for them.
+func (a *Archive) sweepable(ctx context.Context, h *historypb.Horizon) (line []*Archive, _ error) {
 	if a.reader != nil {
 		if _, err := a.Belongs(ctx, a.reader); err != nil {
 			return nil, err
 		}
 	}
 	others, err := a.lineageIDs(ctx)
-	for holder := a; err == nil && holder != nil && holder.location == a.location; _, holder = holder.descent() {
-		line, err = append(line, holder), holder.connect(ctx)
-		others = slices.DeleteFunc(others, func(id string) bool { return id == holder.Lineage() })
+	for holder, unneeded := a, true; err == nil && holder != nil && (holder.location == a.location || holder.isCopy); _, holder = holder.descent() {
+		if unneeded = unneeded && (holder == a || holder.isCopy || slices.Contains(h.Continued, holder.Lineage())); unneeded {
+			line = append(line, holder)
+		}
+		err, others = holder.connect(ctx), slices.DeleteFunc(others, func(id string) bool { return id == holder.Lineage() && !holder.isCopy })
 	}
 	for i := 0; err == nil && i < len(others); i++ {
 		var origin *historypb.Origin
@@ -95,8 +98,8 @@ func (a *Archive) sweepable(ctx context.Context) (line []*Archive, _ error) {
 	return line, err
 }
 
-func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, drop discard) error {
-	line, err := a.sweepable(ctx)
+func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, take func(holder *Archive, kind, key string, size func() int64)) error {
+	line, err := a.sweepable(ctx, h)
 	if err != nil {
 		return err
 	}
@@ -108,12 +111,18 @@ func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, drop di
 	for _, extract := range h.Extracts {
 		extracts[extract.Name] = true
 	}
+	spare := map[string]bool{}
+	for _, run := range h.GetCatalog().GetRuns() {
+		spare[run.Name] = true
+	}
 	for _, holder := range line {
+		drop := func(kind, key string, size func() int64) { take(holder, kind, key, size) }
 		for lane, start := range starts {
-			err = errors.Join(err, holder.laneGarbage(ctx, model.LaneID(lane), h.Epoch, start, drop))
+			err = errors.Join(err, holder.laneGarbage(ctx, model.LaneID(lane), h, start, drop))
 		}
 		err = errors.Join(err, holder.fileGarbage(ctx, h, drop),
 			holder.dropNumbered(ctx, segmentsKind, extractFolder, drop, func(record uint64, name string) bool { return record <= h.Number && !extracts[name] }),
+			holder.dropWhere(ctx, indexesKind, spareFolder, drop, func(name string) bool { return recordOf(name) <= h.Number && !spare[spareFolder+name] }),
 			// A listing that misses the latest record, because it is being written, finds the one before.
 			holder.dropNumbered(ctx, indexesKind, horizonFolder, drop, func(record uint64, _ string) bool { return record+1 < h.Number }))
 	}
@@ -137,7 +146,7 @@ func (a *Archive) dropNumbered(ctx context.Context, kind, folder string, drop di
 	})
 }
 
-func (a *Archive) laneGarbage(ctx context.Context, lane model.LaneID, epoch uint64, start laneStart, drop discard) error {
+func (a *Archive) laneGarbage(ctx context.Context, lane model.LaneID, h *historypb.Horizon, start laneStart, drop discard) error {
 	// A checkpoint uses only new packs, and those of the one before it.
 	used := map[string]bool{}
 	for _, ref := range start.refs {
@@ -145,7 +154,7 @@ func (a *Archive) laneGarbage(ctx context.Context, lane model.LaneID, epoch uint
 			used[packs.IDOf(p).String()] = true
 		}
 	}
-	copies, err := a.Copies(lane).Before(ctx, start.first)
+	copies, err := a.Copies(lane).Before(ctx, start.first, h.Number)
 	for _, key := range copies {
 		size, _ := leadingNumber(path.Base(key)) // A run's name begins with its size.
 		drop(indexesKind, key, func() int64 { return int64(size) })
@@ -156,6 +165,6 @@ func (a *Archive) laneGarbage(ctx context.Context, lane model.LaneID, epoch uint
 		a.dropNumbered(ctx, checkpointsKind, fmt.Sprintf("packs-%d/", lane), drop, func(_ uint64, name string) bool {
 			_, rest, _ := strings.Cut(name, "-")
 			made, numbered := leadingNumber(rest)
-			return numbered && made <= epoch && !used[name]
+			return numbered && made <= h.Epoch && !used[name]
 		}))
 }

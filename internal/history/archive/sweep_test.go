@@ -187,8 +187,10 @@ func (p past) collect(t *testing.T, location string, checkpoint int, step func()
 	kept.WrapStore(func(s store.Store) store.Store { return stepped{s, step} })
 	collector := horizon.Collector{
 		Archive: kept, Source: opened.Source(), Catalog: p.catalog,
-		Archived:      func(context.Context, model.Epoch) error { return nil },
-		SecureCatalog: func(context.Context, model.Epoch) (model.Epoch, error) { return 0, nil },
+		Archived: func(context.Context, model.Epoch) error { return nil },
+		SecureCatalog: func(context.Context, model.Epoch, *historypb.Horizon) (*historypb.TableCopy, error) {
+			return &historypb.TableCopy{Mark: []uint64{0}}, nil
+		},
 	}
 	epoch := uint64(p.checkpoints[checkpoint])
 	return collector.Collect(t.Context(), &journalpb.GridHorizon{At: &journalpb.HorizonMove{Epoch: epoch}, ChangedEpoch: epoch + 1})

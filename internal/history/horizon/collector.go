@@ -36,8 +36,8 @@ type Collector struct {
 	Catalog Catalog
 	// Archived returns once a restore would reach an epoch.
 	Archived func(ctx context.Context, through model.Epoch) error
-	// SecureCatalog archives a copy of the catalog that reaches an epoch, and returns the epoch from which a restore can use it.
-	SecureCatalog func(ctx context.Context, through model.Epoch) (model.Epoch, error)
+	// SecureCatalog archives two copies of the catalog that reach an epoch, and returns the one for the record after base.
+	SecureCatalog func(ctx context.Context, through model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error)
 }
 
 // Collect returns once the archive holds nothing that had expired by a state of the journal's horizon.
@@ -64,11 +64,11 @@ func (c *Collector) advance(ctx context.Context, base *historypb.Horizon, wanted
 		return err
 	}
 	stride := epochs[:min(len(epochs), strideCheckpoints)]
-	copied, err := c.SecureCatalog(ctx, slices.Max(stride))
+	copied, err := c.SecureCatalog(ctx, slices.Max(stride), base)
 	if err != nil {
 		return err
 	}
-	known := &census{catalog: c.Catalog, epoch: max(copied, model.Epoch(wanted.ChangedEpoch))}
+	known := &census{catalog: c.Catalog, epoch: model.Epoch(max(copied.Mark[0], wanted.ChangedEpoch))}
 	next, err := c.plan(ctx, known, base, stride, wanted.At.GetEpoch())
 	switch {
 	case err != nil:
@@ -78,6 +78,7 @@ func (c *Collector) advance(ctx context.Context, base *historypb.Horizon, wanted
 	case next.Epoch == base.GetEpoch():
 		return fmt.Errorf("each of the %d checkpoints after epoch %d %w", len(stride)-1, next.Epoch, archive.ErrUnsound)
 	}
+	next.Catalog = copied
 	if next.Extracts, err = thin(ctx, c.Archive, base, next); err != nil {
 		return err
 	} else if err := c.copyOut(ctx, next, base.GetEpoch()); err != nil {
@@ -144,7 +145,9 @@ func (c *Collector) planAt(ctx context.Context, known *census, base *historypb.H
 	if err := c.Archived(ctx, known.epoch); err != nil {
 		return nil, err
 	}
-	next.Segments, err = c.Archive.StartAt(ctx, next)
+	if next.Segments, err = c.Archive.StartAt(ctx, next); err == nil {
+		next.Continued, err = c.Archive.Continued(ctx)
+	}
 	return next, err
 }
 

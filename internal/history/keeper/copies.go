@@ -34,14 +34,3 @@ func (r *replica) freeze(ctx context.Context, segments uint64) (*runs.Frozen, er
 	}
 	return r.catalog.Freeze(ctx, model.Epoch(last.End.Epoch), r.archiver.Archive.AcceptedLoss())
 }
-
-// SecureCatalog has the cluster's own lineage hold a copy of the catalog that covers the control lane through a
-// segment. It returns the copy's epoch. A restore can use the copy once the archive's cut has reached that.
-func (k *Keeper) SecureCatalog(ctx context.Context, segment uint64) (model.Epoch, error) {
-	r := k.replica(model.ControlLane)
-	if r == nil || r.copier == nil {
-		return 0, history.ErrBehind
-	}
-	mark, err := r.copier.Copy(ctx, segment+1)
-	return model.Epoch(mark[0]), err
-}

@@ -112,20 +112,20 @@ func (k *Keeper) Collector(checkpoint func(context.Context) error) *horizon.Coll
 	return &horizon.Collector{
 		Archive: k.archive, Source: k.source, Catalog: k.wholeCatalog,
 		Archived: func(ctx context.Context, through model.Epoch) error { return k.awaitArchived(ctx, through, checkpoint) },
-		SecureCatalog: func(ctx context.Context, through model.Epoch) (model.Epoch, error) {
+		SecureCatalog: func(ctx context.Context, through model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error) {
 			r, err := k.wholeControl()
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
 			if err := k.awaitArchived(ctx, through, checkpoint); err != nil {
-				return 0, err
+				return nil, err
 			}
 			// A copy replaces any of the same segment, which may be the only one that a restore can use yet.
 			segment, err := r.index.Find((*historypb.Position).GetEpoch, uint64(through))
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
-			return k.SecureCatalog(ctx, max(segment.Number+1, r.index.Closed())-1)
+			return r.copier.CopyTwice(ctx, max(segment.Number+1, r.index.Closed()), base)
 		},
 	}
 }

@@ -19,6 +19,8 @@ const (
 type Shelf interface {
 	// Latest returns the copy that covers the most segments, up to a limit, or nil.
 	Latest(ctx context.Context, most uint64) (*historypb.TableCopy, error)
+	// Spare returns the copy to take if no other will do, or nil.
+	Spare(ctx context.Context) (*historypb.TableCopy, error)
 	// ReadRun fails with ErrDamaged if the run is missing.
 	ReadRun(ctx context.Context, run *historypb.TableRun, to io.Writer) error
 }
@@ -69,31 +71,40 @@ func (r *run) writeTo(to io.Writer) error {
 // the table as it is if none is ahead of it, by the first word of the mark. Nothing may read the table meanwhile.
 func (t *Table) Adopt(ctx context.Context, shelf Shelf, most uint64, fits func(Mark) (bool, error)) error {
 	defer t.removeUnlisted()
-	for tried, step := 0, uint64(1); ; tried++ {
+	tried := 0
+	try := func(found *historypb.TableCopy) (done bool, _ error) {
+		if found.GetFormat() != copyFormat || len(found.Mark) != len(t.mark) {
+			return false, nil
+		} else if found.Mark[0] <= t.mark[0] {
+			return true, nil
+		} else if fit, err := fits(Mark(found.Mark)); err != nil || !fit {
+			return false, err
+		} else if err := t.fetch(ctx, shelf, found); !errors.Is(err, ErrDamaged) {
+			return true, err
+		}
+		tried = triedInTurn // Its neighbours share most of its runs.
+		return false, nil
+	}
+	for step := uint64(1); ; tried++ {
 		found, err := shelf.Latest(ctx, most)
-		if found == nil {
+		if err != nil {
 			return err
 		}
-		if found.Format == copyFormat && len(found.Mark) == len(t.mark) {
-			if found.Mark[0] <= t.mark[0] {
-				return nil
-			}
-			if fit, err := fits(Mark(found.Mark)); err != nil {
-				return err
-			} else if fit {
-				if err := t.fetch(ctx, shelf, found); !errors.Is(err, ErrDamaged) {
-					return err
-				}
-				tried = triedInTurn // Its neighbours share most of its runs.
-			}
-		}
-		if found.Segments < step {
-			return nil
+		done, err := try(found)
+		if err != nil || done && tried == 0 {
+			return err
+		} else if done || found.GetSegments() < step {
+			break
 		}
 		if most = found.Segments - step; tried >= triedInTurn {
 			step *= 4
 		}
 	}
+	spare, err := shelf.Spare(ctx)
+	if err == nil {
+		_, err = try(spare)
+	}
+	return err
 }
 
 func (t *Table) fetch(ctx context.Context, shelf Shelf, found *historypb.TableCopy) (err error) {

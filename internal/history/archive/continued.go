@@ -1,0 +1,53 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// An ancestor whose history goes beyond its heir's was given up, and stays whole. Once a sweep has begun on any other, its
+// end can no longer be compared. So each record names the ancestors that were found to be continued.
+
+// Continued returns the nearest ancestors in the archive, up to the first that has a history of its own, or may have.
+func (a *Archive) Continued(ctx context.Context) (continued []string, _ error) {
+	if _, parent := a.descent(); parent == nil || parent.location != a.location {
+		return nil, nil
+	}
+	all, err := a.Lineages(ctx)
+	find := func(id string) int { return slices.IndexFunc(all, func(l Lineage) bool { return l.ID == id }) }
+	for at := find(a.Lineage()); at >= 0 && len(continued) < len(all); continued = append(continued, all[at].ID) {
+		if at = find(all[at].Parent); at < 0 || all[at].Leaf {
+			break
+		}
+	}
+	return continued, err
+}
+
+// markSwept tells the lineages that an heir's horizon has emptied from those that are damaged.
+func (a *Archive) markSwept(ctx context.Context, all []Lineage) error {
+	for _, heir := range all {
+		if heir.Parent == "" || !slices.ContainsFunc(all, func(l Lineage) bool { return l.Problem != nil }) {
+			continue
+		}
+		kept, err := OpenLineage(a.location, heir.ID)
+		if err != nil {
+			return err
+		}
+		h, _ := kept.ownHorizon(ctx) // If it cannot be read, the heir has a problem too.
+		if err := kept.Close(); err != nil {
+			return err
+		}
+		continued := h.GetContinued()
+		if h.GetFormat() == 1 && heir.Origin.Epoch != 0 { // Such a record names none, but its recovery has compared the two.
+			continued = []string{heir.Parent}
+		}
+		for i, l := range all {
+			if slices.Contains(continued, l.ID) && (IsLoss(l.Problem) || errors.Is(l.Problem, ErrEmpty)) {
+				all[i].Leaf, all[i].Problem = false, fmt.Errorf("it goes on as %s, whose horizon has passed its beginning", heir.ID)
+			}
+		}
+	}
+	return nil
+}

@@ -30,7 +30,7 @@ import (
 type restoreCommand struct {
 	from, lineage, dir, data string
 	shape                    local.Shape
-	asJSON, partial          bool
+	asJSON, partial, noCopy  bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -41,7 +41,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Fill the journal nodes of a new cluster from an old cluster's archive, and say where its history ends.\n\n" +
 			"If DIR holds no cluster, this creates one for `reprise up`. For a cluster from `reprise init`, run it on\n" +
 			"each journal node's machine, naming that node, before any node starts.\n" +
-			"The old archive is only read. The new cluster needs one of its own, and goes on reading the old one.",
+			"The old archive is only read. The new cluster needs one of its own, which gets a copy of the history.",
 		Example: "  reprise restore --from /mnt/archive --dir drill && reprise up --dir drill\n" +
 			"  reprise restore --from 's3://grid?region=eu-west-1' --dir /etc/reprise journal-2",
 		RunE: r.run,
@@ -55,7 +55,9 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
 	// Restores an archive that lacks segments, or whose lanes end over three minutes apart. Off, as history would be
 	// dropped: set it once you know that nothing more can be found. Gain not measured (journal/bugs/missing-receipt-cut-the-archive.md).
-	flags.BoolVar(&r.partial, "partial", false, "if the archive lacks segments, save all that is left, and say what is gone")
+	flags.BoolVar(&r.partial, "partial", false, "if the archive lacks segments or files, save all that is left, and say what is gone")
+	// Saves the time and the room of a copy. Off, as the old cluster may delete what the new one reads: set it when that is gone for good. Gain not measured (journal/horizon.md).
+	flags.BoolVar(&r.noCopy, "no-copy", false, "go on reading the old archive, in place of copying its history to the new one")
 	flags.AddFlagSet(shapeFlags(&r.shape))
 	flags.IntVar(&r.shape.Runners, "runners", 1, "runners of Python scripts")
 	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"
@@ -111,7 +113,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
 			From: r.from, Lineage: r.lineage, Archive: cluster.ArchiveLocation(), Setting: cluster.Archive, Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
-			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial,
+			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial, Copy: !r.noCopy,
 		}
 		if end, err = restore.Node(command.Context(), options); err == nil {
 			err = restore.MarkFinished(options.Dir)
@@ -120,8 +122,10 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 			return fmt.Errorf("restoring %s: %w%s", name, err, howToGoOn(names, dirOf))
 		}
 	}
-	fmt.Fprintln(command.ErrOrStderr(), "The earlier history stays in the old archive, and is lost if the old cluster deletes it. "+
-		"If that cluster runs, or may start again, give it `reprise horizon keep forever`, and do not move its horizon.")
+	if r.noCopy {
+		fmt.Fprintln(command.ErrOrStderr(), "The earlier history stays in the old archive, and is lost if the old cluster deletes it. "+
+			"If that cluster runs, or may start again, give it `reprise horizon keep forever`, and do not move its horizon.")
+	}
 	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
 	if r.asJSON {
 		result := map[string]any{"epoch": end.Epoch, "time": at, "hash": hash}

@@ -45,7 +45,9 @@ type Horizon struct {
 	// The record's own copy of the catalog, which shares no object with the others. Format 1 has none.
 	Catalog *TableCopy `protobuf:"bytes,11,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// The ancestors whose whole history this lineage holds. Only they lose what it does not need.
-	Continued     []string `protobuf:"bytes,12,rep,name=continued,proto3" json:"continued,omitempty"`
+	Continued []string `protobuf:"bytes,12,rep,name=continued,proto3" json:"continued,omitempty"`
+	// The kept jobs' claims that expired receipts named.
+	Files         []string `protobuf:"bytes,13,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *Horizon) GetContinued() []string {
 	return nil
 }
 
+func (x *Horizon) GetFiles() []string {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type KeptJob struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -171,7 +180,9 @@ type KeptJob struct {
 	// 0 if it was running.
 	EndEpoch uint64 `protobuf:"varint,3,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
 	// None if only its files are kept.
-	Cells         []uint64 `protobuf:"varint,4,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	Cells []uint64 `protobuf:"varint,4,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// The last epoch after its end in which it has a record, such as the rejection of a late input, or 0.
+	LateEpoch     uint64 `protobuf:"varint,5,opt,name=late_epoch,json=lateEpoch,proto3" json:"late_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +243,13 @@ func (x *KeptJob) GetCells() []uint64 {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *KeptJob) GetLateEpoch() uint64 {
+	if x != nil {
+		return x.LateEpoch
+	}
+	return 0
 }
 
 // An object with what some jobs need of a range of epochs. Each of its sections is one Zstandard frame.
@@ -486,7 +504,7 @@ var File_reprise_history_v1_horizon_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_horizon_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/horizon.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/history/v1/segment.proto\"\x93\x03\n" +
+	" reprise/history/v1/horizon.proto\x12\x12reprise.history.v1\x1a reprise/history/v1/archive.proto\x1a reprise/history/v1/segment.proto\"\xa9\x03\n" +
 	"\aHorizon\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -500,13 +518,16 @@ const file_reprise_history_v1_horizon_proto_rawDesc = "" +
 	"\alineage\x18\n" +
 	" \x01(\tR\alineage\x127\n" +
 	"\acatalog\x18\v \x01(\v2\x1d.reprise.history.v1.TableCopyR\acatalog\x12\x1c\n" +
-	"\tcontinued\x18\f \x03(\tR\tcontinued\"m\n" +
+	"\tcontinued\x18\f \x03(\tR\tcontinued\x12\x14\n" +
+	"\x05files\x18\r \x03(\tR\x05files\"\x8c\x01\n" +
 	"\aKeptJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vstart_epoch\x18\x02 \x01(\x04R\n" +
 	"startEpoch\x12\x1b\n" +
 	"\tend_epoch\x18\x03 \x01(\x04R\bendEpoch\x12\x14\n" +
-	"\x05cells\x18\x04 \x03(\x04R\x05cells\"\xa8\x01\n" +
+	"\x05cells\x18\x04 \x03(\x04R\x05cells\x12\x1d\n" +
+	"\n" +
+	"late_epoch\x18\x05 \x01(\x04R\tlateEpoch\"\xa8\x01\n" +
 	"\aExtract\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +

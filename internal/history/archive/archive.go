@@ -140,7 +140,7 @@ func (a *Archive) connect(ctx context.Context) error {
 	origin, err := a.originOf(ctx, a.Lineage())
 	var parent *Archive
 	if err == nil && origin != nil && !origin.Founded {
-		parent, err = a.openParent(origin)
+		parent, err = a.openInherited(ctx, origin)
 	}
 	if err != nil {
 		return a.unreadable(err)

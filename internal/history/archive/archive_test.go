@@ -178,9 +178,14 @@ func TestRecentEntriesStayUntilTheDiskRunsLow(t *testing.T) {
 	script := historytest.NewScript(1, 1, 0, lastEpoch, 100)
 	// The script's epochs are 10 ms long, so this keeps what follows epoch 111.
 	r := startReplica(t, t.TempDir(), script, replicaOptions{keepLocal: time.Second})
-	historytest.Eventually(t, "every segment to be archived", func() bool {
+	historytest.Eventually(t, "every segment to have been archived for long enough", func() bool {
 		last, _ := r.Archive.Last(t.Context(), 1)
-		return last.GetNumber() == releasable-1 && r.first() > 1
+		if last.GetNumber() != releasable-1 {
+			return false
+		}
+		wait, err := r.Archive.wait(t.Context(), segmentID{1, releasable - 1}.stem()+receiptSuffix, r.KeepLocal+2*pollEvery)
+		old, _ := r.Index.EntryOf(t.Context(), 101)
+		return err == nil && wait == 0 && r.first() >= old
 	})
 	if want, _ := r.Index.EntryOf(t.Context(), 101); r.first() != want {
 		t.Fatalf("the log starts at entry %d, want %d", r.first(), want)

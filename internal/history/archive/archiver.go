@@ -42,8 +42,8 @@ type Archiver struct {
 	Compact func(index uint64, state []byte)
 	// Spoiled, if set, is told of a checkpoint that is not the agreed one, or whose packs no replica has.
 	Spoiled func(*journalpb.CheckpointRef)
-	// SecureFiles, if set, archives the files that jobs were given during a segment.
-	SecureFiles func(context.Context, *historypb.Summary) error
+	// SecureFiles, if set, archives the files that jobs were given during a segment, and names their claims.
+	SecureFiles func(context.Context, *historypb.Summary) ([]string, error)
 	// Term returns the Raft term of an entry in the log.
 	Term func(lane model.LaneID, index uint64) (uint64, error)
 	// Snapshot returns what stands in the log for the entries that it has let go.

@@ -23,7 +23,8 @@ const (
 	mostNamed = 20
 )
 
-// Check reads every byte of an extent's segments, and every pack that their checkpoints name. Its error names what is damaged.
+// Check reads every byte of an extent's segments, every pack that their checkpoints name and all that the horizon's record names, and looks for every file.
+// Its error names what is damaged.
 // A replay reads much less than a restore or a job's log may need.
 func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 	cut, err := a.CutAt(ctx, extent)
@@ -34,7 +35,8 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 	if err != nil {
 		return err
 	}
-	partial := cmp.Or(a.CheckEnds(ctx), cut.Lag)
+	lacks, err := a.jobsLack(ctx, extent)
+	partial := errors.Join(cmp.Or(a.CheckEnds(ctx), cut.Lag), err, lacks.Err(), a.checkRecord(ctx, begins))
 	var (
 		mu      sync.Mutex
 		damage  []error

@@ -210,8 +210,10 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	if err := a.securePacks(ctx, segment, false); err != nil {
 		return err
 	}
+	var files []string
 	if a.SecureFiles != nil && a.Index.Lane != model.ControlLane {
-		if err := a.SecureFiles(ctx, segment); err != nil {
+		var err error
+		if files, err = a.SecureFiles(ctx, segment); err != nil {
 			return err
 		}
 	}
@@ -223,7 +225,7 @@ func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head 
 	if mending {
 		a.Index.Log.Warn("writing a damaged segment to the archive again; check its store", "lane", a.Index.Lane, "segment", segment.Number)
 	}
-	return a.Archive.upload(ctx, a.Self, a.Index, segment, books, head.Divergences, mending)
+	return a.Archive.upload(ctx, a.Self, a.Index, segment, books, head.Divergences, files, mending)
 }
 
 // mendBefore writes the segment before one again, if the archive has lost its end and the log still holds it. The next goes on from there.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -43,7 +42,7 @@ func (a *Archive) BeginRestore(ctx context.Context, cluster string, wanted *hist
 
 // NoteRestored records that a node of the archive's restore is done.
 func (a *Archive) NoteRestored(ctx context.Context, node model.NodeID) error {
-	return a.createMessage(ctx, restoredPrefix+node.String(), wrapperspb.Bool(true), new(wrapperspb.BoolValue))
+	return a.mark(ctx, restoredPrefix+node.String())
 }
 
 // UnfinishedRestore returns the plan of the restore that has begun in the archive, or nil if the archive is empty. It returns an

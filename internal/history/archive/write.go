@@ -70,7 +70,7 @@ func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error
 // upload archives a closed segment, given the lane's ledger before it. Each node names its objects after itself, so
 // two that upload at once cannot spoil what the other has verified. One that
 // mends a segment takes a new name, and replaces the receipt.
-func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, books *ledger.Ledger, divergences []*journalpb.Divergence, mending bool) error {
+func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, books *ledger.Ledger, divergences []*journalpb.Divergence, files []string, mending bool) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	id := segmentID{lane.Lane, segment.Number}
@@ -85,7 +85,7 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 	if err != nil {
 		return err
 	}
-	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: stem + node.String()}
+	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: stem + node.String(), Files: files}
 	if mending {
 		receipt.Object += fmt.Sprint("-", time.Now().UnixNano())
 	}

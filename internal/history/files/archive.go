@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +23,8 @@ import (
 const claimLag = 3 * piecePatience
 
 // Secure archives the files that were claimed during a segment, which is archived next. So a restore has every file that its history says was saved.
-// It needs the word of a majority of the holders, since fewer may all have missed a file.
-func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) error {
+// It needs the word of a majority of the holders, since fewer may all have missed a file. It returns the names of the claims.
+func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims []string, _ error) {
 	span := &historypb.ClaimSpan{Lane: segment.Lane, From: segment.Start.GetTime() - int64(claimLag), Through: segment.End.GetTime()}
 	topology := s.config.Topology()
 	nodes, holders := topology.GetNodes(), holdersIn(topology, segment.Lane) // One that has left the lane may not have handed over yet.
@@ -44,7 +45,7 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) error {
 				if !done[key] && !s.config.Archive.HasClaim(ctx, key) {
 					// A lost file is reported, and must not make the log grow for ever.
 					if err := s.archiveFile(ctx, c, file); err != nil && connect.CodeOf(err) != connect.CodeDataLoss {
-						return err
+						return nil, err
 					}
 				}
 				done[key] = true
@@ -53,9 +54,9 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) error {
 	}
 	// Half of an even number are enough, as each majority has one of them.
 	if 2*answers < len(holders) {
-		return fmt.Errorf("only %d of lane %d's %d replicas say which files they were given", answers, segment.Lane, len(holders))
+		return nil, fmt.Errorf("only %d of lane %d's %d replicas say which files they were given", answers, segment.Lane, len(holders))
 	}
-	return nil
+	return slices.Sorted(maps.Keys(done)), nil
 }
 
 func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.FileClaims, error) {

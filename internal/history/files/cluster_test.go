@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -181,4 +182,9 @@ func (c *cluster) expectAlone(n *node, job Job, data []byte) {
 		defer other.serving.Store(other.serving.Swap(nil))
 	}
 	c.expect(n, job, data)
+}
+
+func (n *node) secure(ctx context.Context, segment *historypb.Summary) error {
+	_, err := n.Secure(ctx, segment)
+	return err
 }

@@ -215,7 +215,7 @@ func TestTheArchiveHasASegmentsFilesAndIsMendedBeforeNodesLetThemGo(t *testing.T
 	c.nodes[2].stop()
 	c.must(c.nodes[0].save(alice, large))
 	c.nodes[2].start()
-	c.must(c.nodes[2].Secure(t.Context(), &historypb.Summary{Lane: 1, Start: began, End: &historypb.Position{Time: time.Now().UnixNano()}}))
+	c.must(c.nodes[2].secure(t.Context(), &historypb.Summary{Lane: 1, Start: began, End: &historypb.Position{Time: time.Now().UnixNano()}}))
 	c.expectAlone(c.nodes[3], alice, large)
 
 	damaged := objects.Objects()
@@ -279,11 +279,11 @@ func TestAHolderThatMayHaveMissedAFileArchivesNoSegmentAlone(t *testing.T) {
 	c.nodes[2].start()
 	c.nodes[0].stop()
 	c.nodes[1].stop()
-	if c.nodes[2].Secure(t.Context(), segment) == nil {
+	if c.nodes[2].secure(t.Context(), segment) == nil {
 		t.Fatal("the segment may be archived without its file")
 	}
 	c.nodes[1].start()
-	c.must(c.nodes[2].Secure(t.Context(), segment))
+	c.must(c.nodes[2].secure(t.Context(), segment))
 	c.expectAlone(c.nodes[3], alice, small)
 }
 
@@ -296,7 +296,7 @@ func TestARepeatedPieceIsArchivedOnce(t *testing.T) {
 	c.must(err)
 	patience, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	c.must(c.nodes[0].Secure(patience, segment))
+	c.must(c.nodes[0].secure(patience, segment))
 }
 
 func TestResearchersTakeTurnsAtThePace(t *testing.T) {

@@ -81,7 +81,9 @@ func (c *Collector) advance(ctx context.Context, base *historypb.Horizon, wanted
 	next.Catalog = copied
 	if next.Extracts, err = thin(ctx, c.Archive, base, next); err != nil {
 		return err
-	} else if err := c.copyOut(ctx, next, base.GetEpoch()); err != nil {
+	} else if err := c.copyOut(ctx, base, next); err != nil {
+		return err
+	} else if next.Files, err = c.Archive.KeptFiles(ctx, base, next); err != nil {
 		return err
 	}
 	return c.Archive.ProposeHorizon(ctx, next)

@@ -40,8 +40,14 @@ type copier struct {
 }
 
 // copyOut reads each lane once, and only in the epochs in which it ran a kept job.
-func (c *Collector) copyOut(ctx context.Context, record *historypb.Horizon, after uint64) error {
+func (c *Collector) copyOut(ctx context.Context, base, record *historypb.Horizon) error {
+	late, err := c.lateEpochs(ctx, base, record)
+	if err != nil {
+		return err
+	}
+	after := base.GetEpoch()
 	running := slices.DeleteFunc(slices.Clone(record.Jobs), func(job *historypb.KeptJob) bool { return !ranIn(job, after+1, record.Epoch) })
+	running = append(running, late...)
 	out := &copier{Collector: c, record: record}
 	for {
 		jobs, from, through := nextStep(running, after+1, record.Epoch)
@@ -104,7 +110,7 @@ func (c *copier) step(ctx context.Context, jobs []*historypb.KeptJob, from, thro
 				c.cells[cell] = new(historypb.CellPast)
 			}
 		}
-		if job.StartEpoch == job.EndEpoch {
+		if job.StartEpoch == job.EndEpoch && job.LateEpoch == 0 {
 			if err := c.copySubmission(ctx, job); err != nil {
 				return fmt.Errorf("job %d: %w", job.Id, err)
 			}

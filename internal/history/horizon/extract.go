@@ -66,7 +66,9 @@ func thin(ctx context.Context, kept *archive.Archive, base, next *historypb.Hori
 	stays := func(job uint64) bool { return len(archive.KeptJob(next, job).GetCells()) > 0 }
 	expired := slices.DeleteFunc(slices.Clone(base.GetJobs()), func(job *historypb.KeptJob) bool { return stays(job.Id) })
 	for _, extract := range base.GetExtracts() {
-		if slices.ContainsFunc(expired, func(job *historypb.KeptJob) bool { return ranIn(job, extract.FromEpoch, extract.ThroughEpoch) }) {
+		if slices.ContainsFunc(expired, func(job *historypb.KeptJob) bool {
+			return ranIn(job, extract.FromEpoch, extract.ThroughEpoch) || job.EndEpoch < extract.FromEpoch && job.LateEpoch >= extract.FromEpoch
+		}) {
 			thinner, err := thinOne(ctx, kept, extract, next.Number, stays)
 			if err != nil {
 				return nil, fmt.Errorf("drop expired jobs from the extract %s: %w", extract.Name, err)

@@ -133,6 +133,16 @@ func (c cluster) cancel(job *reprisev1.Job) *reprisev1.Job {
 	return job
 }
 
+// sendLate returns once a job that has ended has logged the rejection of a message.
+func (c cluster) sendLate(job *reprisev1.Job) {
+	c.archived()
+	request := &reprisev1.LogsRequest{Job: job.Id}
+	before := len(c.Logs(request))
+	_, err := client.Call(c.Context(), c.Client, client.API.Send, &reprisev1.SendRequest{Session: fmt.Sprint(before), Messages: []*reprisev1.ClientMessage{{Job: job.Id, Seq: 1}}})
+	c.must(err)
+	historytest.Eventually(c.T, "a rejection", func() bool { return len(c.Logs(request)) > before })
+}
+
 func (c cluster) wantFile(job *reprisev1.Job, hash, want string) {
 	c.Helper()
 	var got strings.Builder
@@ -234,6 +244,7 @@ func TestKeptJobsOutliveTheHorizonTheirDisksAndTheirCluster(t *testing.T) {
 	c.Wait(gone)
 	_, err = c.Client.Hold(t.Context(), held.Id)
 	c.must(err)
+	c.sendLate(held)
 	wantRunning, wantHeld := c.remember(running.Id), c.remember(held.Id)
 
 	preview := c.move(true)
@@ -248,6 +259,9 @@ func TestKeptJobsOutliveTheHorizonTheirDisksAndTheirCluster(t *testing.T) {
 	c.wantExpired(goneScript.Id)
 	c.awaitNone("lane-*/000000000000.*", "history/lane-*/000000000000.*", pieceNamed("private"))
 	later, _ := c.script("private")
+	wantHeld(c)
+	c.sendLate(held)
+	wantHeld = c.remember(held.Id)
 	c.move(false)
 	wantAll := func(c cluster) {
 		c.Helper()

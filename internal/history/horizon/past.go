@@ -101,9 +101,9 @@ func within(h *historypb.Horizon, from, through uint64) []*historypb.Extract {
 	return all[:sort.Search(len(all), func(i int) bool { return all[i].FromEpoch > through })]
 }
 
-// lifeIn returns those of a request's epochs in which a job ran, through the horizon.
+// lifeIn returns those of a request's epochs in which a job may have records, through the horizon.
 func lifeIn(h *historypb.Horizon, job *historypb.KeptJob, request *historypb.ReadRequest) (from, through uint64) {
-	return max(request.FromEpoch, job.StartEpoch), min(request.ThroughEpoch, h.Epoch, cmp.Or(job.EndEpoch, math.MaxUint64))
+	return max(request.FromEpoch, job.StartEpoch), min(request.ThroughEpoch, h.Epoch, max(cmp.Or(job.EndEpoch, math.MaxUint64), job.LateEpoch))
 }
 
 // read returns a section of an extract, or nothing if there is no such row.

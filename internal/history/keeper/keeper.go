@@ -63,7 +63,7 @@ type Config struct {
 	// FirstToken, if set, is the hash of the first operator's token, which the archive keeps for a restore.
 	FirstToken []byte
 	// SecureFiles is as in archive.Archiver.
-	SecureFiles func(context.Context, *historypb.Summary) error
+	SecureFiles func(context.Context, *historypb.Summary) ([]string, error)
 	// KeepLocal is how long the log keeps what is archived. 0 means archive.DefaultKeepLocal.
 	KeepLocal time.Duration
 	// Term and Snapshot are the log's. They are needed only if it may let entries go.

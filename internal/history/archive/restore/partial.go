@@ -32,6 +32,7 @@ type Loss struct {
 
 // Losses are what a restored history lacks.
 type Losses struct {
+	archive.Lacks
 	Stretches []Loss `json:"stretches"`
 	// Origin says that the record of the lineage's parent is lost, and with it all that the parent has.
 	Origin bool `json:"origin"`
@@ -118,11 +119,11 @@ func stopBeforeLoss(ctx context.Context, location string, at *historypb.Origin) 
 }
 
 // losses describes what the source lacks, and a catalog that was made from it. It returns nil if both are whole.
-func (s *source) losses(ctx context.Context, gap *historypb.Gap) *Losses {
-	if len(s.At.Lost) == 0 && gap == nil {
+func (s *source) losses(ctx context.Context, gap *historypb.Gap, lacks archive.Lacks) *Losses {
+	if len(s.At.Lost) == 0 && gap == nil && lacks.Err() == nil {
 		return nil
 	}
-	losses := &Losses{JobsThrough: gap.GetLastJob(), RequestIDs: gap.GetLacksRequests()}
+	losses := &Losses{Lacks: lacks, JobsThrough: gap.GetLastJob(), RequestIDs: gap.GetLacksRequests()}
 	for _, h := range s.At.Lost {
 		if archive.IsOrigin(h) {
 			losses.Origin = true
@@ -154,6 +155,12 @@ func (l *Losses) String() string {
 		} else {
 			fmt.Fprintf(&text, " through epoch %d (%s). Logs and replays that need them fail.\n", loss.ThroughEpoch, loss.Until.Format(time.RFC3339))
 		}
+	}
+	if len(l.Files) > 0 {
+		fmt.Fprintf(&text, "The jobs %v have lost files.\n", l.Files)
+	}
+	if len(l.Pasts) > 0 {
+		fmt.Fprintf(&text, "The jobs %v have lost history from before the horizon. Logs and replays that need it fail.\n", l.Pasts)
 	}
 	if l.Origin {
 		text.WriteString("The lineage has lost its origin. If a recovery or a restore began it, the history before that is left out.\n")

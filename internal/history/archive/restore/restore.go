@@ -28,7 +28,7 @@ const mostGrowth = time.Hour
 // Options describe the restore of one journal node. Every journal node of the new
 // cluster is restored with the same From, Archive and Topology.
 type Options struct {
-	// From is the old cluster's archive, which the new cluster goes on reading.
+	// From is the old cluster's archive.
 	From string
 	// Lineage is the history in it to go on from. It is needed if there are several.
 	Lineage string
@@ -55,6 +55,8 @@ type Options struct {
 	AuthoritySince time.Time
 	// Partial allows an archive that lacks segments.
 	Partial bool
+	// Copy gives the new archive its own copy of the history. Otherwise the new cluster goes on reading From.
+	Copy bool
 }
 
 // End says where a restored history ends. Later inputs of the old cluster are lost.
@@ -123,6 +125,10 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	if err != nil {
 		return End{}, err
 	}
+	lacks, err := o.inventory(ctx, from.Archive(), from.At)
+	if err != nil {
+		return End{}, err
+	}
 	wanted, err := o.plan(ctx, from, begun, end.Time)
 	if err != nil {
 		return End{}, err
@@ -136,8 +142,44 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	if err != nil {
 		return End{}, suggestPartial(err, o.Partial)
 	}
-	end.Losses = from.losses(ctx, gap)
+	if o.Copy {
+		if err := o.copyHistory(ctx, from, plan, lacks); err != nil {
+			return End{}, err
+		}
+	}
+	end.Losses = from.losses(ctx, gap, lacks)
 	return end, stage(o.FS, plan, func(log *wal.Log) (bool, error) { return false, builder.writeLog(ctx, log) })
+}
+
+// inventory returns what an archive has lost of its jobs, if the operator has accepted that.
+func (o Options) inventory(ctx context.Context, kept *archive.Archive, at *historypb.Origin) (archive.Lacks, error) {
+	lacks, err := kept.Inventory(ctx, at.Extent)
+	if err == nil && !o.Partial {
+		err = lacks.Err()
+	}
+	return lacks, suggestPartial(err, o.Partial)
+}
+
+// copyHistory fails if the copy lacks more than the old archive did, as when the old cluster has deleted some meanwhile.
+func (o Options) copyHistory(ctx context.Context, from *source, plan *historypb.RecoveryPlan, known archive.Lacks) error {
+	heir, err := archive.OpenLineage(o.Archive, plan.Lineage)
+	if err != nil {
+		return err
+	}
+	defer heir.Close()
+	return heir.CopyInherited(ctx, func(copied *archive.Archive) error {
+		lacks, err := copied.Inventory(ctx, plan.Origin.Extent)
+		if err == nil && len(lacks.Files)+len(lacks.Pasts) > len(known.Files)+len(known.Pasts) {
+			err = lacks.Err()
+		}
+		record, unread := copied.Horizon(ctx)
+		if err = cmp.Or(err, unread); err == nil && copied.Wrote(record) && record.Epoch > uint64(from.End) {
+			return errors.New("the old cluster has moved its horizon past the restored history; set a new `archive`, and restore again")
+		} else if err != nil {
+			return fmt.Errorf("the history has not been copied whole, so repeat the restore: %w", err)
+		}
+		return nil
+	})
 }
 
 // open reads the old archive as the first node saw it, if this is a later one, since it may still be growing.

@@ -1,0 +1,223 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
+)
+
+// What an archive must hold follows from its extent and its horizon's record. The extent names segments, their receipts
+// name claims, and claims name pieces. The record names extracts, and the jobs whose earlier claims stay.
+
+// Lacks is what an archive has lost of its jobs.
+type Lacks struct {
+	// Files has the jobs that have lost some file, and Pasts the kept jobs that have lost some of their history before the horizon.
+	Files []uint64 `json:"files,omitempty"`
+	Pasts []uint64 `json:"pasts,omitempty"`
+}
+
+// Err describes the lacks, or is nil if there are none.
+func (l Lacks) Err() error {
+	var lost []string
+	for i, jobs := range [][]uint64{l.Files, l.Pasts} {
+		if len(jobs) > 0 {
+			text := fmt.Sprintf("%s of the jobs %v", []string{"files", "earlier history"}[i], jobs[:min(len(jobs), mostNamed)])
+			if len(jobs) > mostNamed {
+				text += fmt.Sprintf(" and %d more", len(jobs)-mostNamed)
+			}
+			lost = append(lost, text)
+		}
+	}
+	if lost == nil {
+		return nil
+	}
+	return fmt.Errorf("the archive %w: it lacks %s", errDamaged, strings.Join(lost, ", and "))
+}
+
+// stocktaking is one look at all that an archive must hold.
+type stocktaking struct {
+	archive *Archive
+	record  *historypb.Horizon
+	// seen has the claims that have been looked for.
+	seen  sync.Map
+	mu    sync.Mutex
+	files map[uint64]bool
+}
+
+// Inventory looks for all that an extent needs. It fails if a segment is missing whose loss has not been accepted.
+func (a *Archive) Inventory(ctx context.Context, extent []uint64) (lacks Lacks, _ error) {
+	ctx = store.Steady(ctx)
+	for lane, count := range extent {
+		if lost, err := a.lostSegments(ctx, model.LaneID(lane), count, nil); len(lost) > 0 {
+			return lacks, fmt.Errorf("the archive %w: %w", errDamaged, err)
+		} else if err != nil {
+			return lacks, err
+		}
+	}
+	return a.jobsLack(ctx, extent)
+}
+
+func (a *Archive) jobsLack(ctx context.Context, extent []uint64) (lacks Lacks, _ error) {
+	record, err := a.Horizon(ctx)
+	if err != nil && !isGone(err) {
+		return lacks, err
+	}
+	s := &stocktaking{archive: a, record: record, files: map[uint64]bool{}}
+	if err := s.eachFile(ctx, extent); err != nil {
+		return lacks, err
+	}
+	lacks.Files = slices.Sorted(maps.Keys(s.files))
+	lacks.Pasts, err = a.lostPasts(ctx, record)
+	return lacks, err
+}
+
+// eachFile looks for the files that receipts name, and for those of the kept jobs.
+func (s *stocktaking) eachFile(ctx context.Context, extent []uint64) error {
+	a := s.archive
+	looking, ctx := errgroup.WithContext(ctx)
+	looking.SetLimit(a.Width())
+	for lane := model.LaneID(1); int(lane) < len(extent); lane++ {
+		holes, err := a.Holes(ctx, lane)
+		if err != nil {
+			return cmp.Or(looking.Wait(), err)
+		}
+		for number := holes.Skip(0); number < extent[lane] && ctx.Err() == nil; number = holes.Skip(number + 1) {
+			looking.Go(func() error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				receipt, _, err := a.receipt(ctx, segmentID{lane, number})
+				if err != nil && !IsLoss(err) { // Damage is left to its readers.
+					return err
+				}
+				return s.lookFor(ctx, receipt.GetFiles())
+			})
+		}
+	}
+	for some := range slices.Chunk(s.record.GetFiles(), mostNamed) {
+		looking.Go(func() error { return s.lookFor(ctx, some) })
+	}
+	return looking.Wait()
+}
+
+func (s *stocktaking) lookFor(ctx context.Context, files []string) error {
+	for _, file := range files {
+		named := new(historypb.FileClaim)
+		_, stray := fmt.Sscanf(file, "job-%d-%d/", &named.Job, &named.Submitted)
+		if _, seen := s.seen.LoadOrStore(file, true); seen || stray != nil || ClaimExpired(s.record, named) {
+			continue
+		}
+		err := s.archive.inherit(func(from *Archive) error {
+			claim, err := from.OwnClaim(ctx, file)
+			for _, layout := range claim.Files {
+				for _, piece := range slices.CompactFunc(layout.Pieces, bytes.Equal) {
+					if err == nil {
+						err = from.has(ctx, from.pieceKey(claim.Generation, piece))
+					}
+				}
+			}
+			return err
+		})
+		if errors.Is(err, ErrMissing) || isGone(err) {
+			s.mu.Lock()
+			s.files[named.Job] = true
+			s.mu.Unlock()
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// has returns an ErrMissing if the lineage lacks an object.
+func (a *Archive) has(ctx context.Context, key string) error {
+	return a.readOwn(ctx, func(ctx context.Context) error {
+		_, err := a.store.ReadRange(ctx, key, 0, 1)
+		return err
+	})
+}
+
+// lostPasts returns the kept jobs that ran during an extract which is missing.
+func (a *Archive) lostPasts(ctx context.Context, h *historypb.Horizon) ([]uint64, error) {
+	jobs := map[uint64]bool{}
+	for _, extract := range h.GetExtracts() {
+		err := a.inherit(func(from *Archive) error { return from.has(ctx, from.key(extractFolder+extract.Name)) })
+		if err != nil && !errors.Is(err, ErrMissing) && !isGone(err) {
+			return nil, err
+		}
+		for _, job := range h.Jobs {
+			if err != nil && len(job.Cells) > 0 && job.StartEpoch <= extract.ThroughEpoch && (job.EndEpoch == 0 || max(job.EndEpoch, job.LateEpoch) >= extract.FromEpoch) {
+				jobs[job.Id] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(jobs)), nil
+}
+
+// KeptFiles returns the claims of a record's jobs that were named by the record before it, or by the receipts that it lets go.
+func (a *Archive) KeptFiles(ctx context.Context, base, next *historypb.Horizon) ([]string, error) {
+	var mu sync.Mutex
+	files := map[string]bool{}
+	keep := func(named []string) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, file := range named {
+			if job, _ := leadingNumber(strings.TrimPrefix(file, "job-")); KeptJob(next, job) != nil {
+				files[file] = true
+			}
+		}
+	}
+	keep(base.GetFiles())
+	var steps []func() error
+	for lane, first := range next.Segments {
+		holes, err := a.Holes(ctx, model.LaneID(lane))
+		if err != nil {
+			return nil, err
+		}
+		for number := holes.Skip(0); lane > 0 && number < first; number = holes.Skip(number + 1) {
+			steps = append(steps, func() error {
+				receipt, _, err := a.receipt(ctx, segmentID{model.LaneID(lane), number})
+				if keep(receipt.GetFiles()); IsLoss(err) {
+					return nil
+				}
+				return err
+			})
+		}
+	}
+	err := a.together(steps)
+	return slices.Sorted(maps.Keys(files)), err
+}
+
+// checkRecord reads every byte of the extracts and the catalog that a record names.
+func (a *Archive) checkRecord(ctx context.Context, h *historypb.Horizon) (damage error) {
+	check := func(name string, want []byte) {
+		err := a.inherit(func(from *Archive) error {
+			ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+			defer cancel()
+			return from.verify(ctx, &historypb.Receipt{Object: from.key(name), Sha256: want})
+		})
+		damage = errors.Join(damage, err)
+	}
+	for _, extract := range h.GetExtracts() {
+		_, digits, _ := strings.Cut(extract.Name, "-")
+		sum, _ := hex.DecodeString(digits) // Anything else matches no object.
+		check(extractFolder+extract.Name, sum)
+	}
+	for _, run := range h.GetCatalog().GetRuns() {
+		check(run.Name, run.Sha256)
+	}
+	return damage
+}

@@ -1,0 +1,114 @@
+package horizon_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/node"
+)
+
+func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.Start(c.Nodes()...)
+	script, hashes := c.script("data")
+	wantRunning := c.remember(c.tick(1, 1e9).Id)
+	c.archived()
+	c.move(false)
+	c.Stop(c.Nodes()...)
+	for _, folder := range []string{"files", "extracts"} {
+		name, away := filepath.Join(c.ArchivePrefix(), folder), filepath.Join(t.TempDir(), "away")
+		c.must(os.Rename(name, away))
+		if _, err := newCluster(t).restoreFrom(c.ArchiveLocation(), false); !strings.Contains(fmt.Sprint(err), fmt.Sprint("of the jobs [", script.Id)) {
+			t.Errorf("a restore without %s: %v", folder, err)
+		}
+		c.must(os.Rename(away, name))
+	}
+	for range 2 {
+		from := c.ArchiveLocation()
+		c = newCluster(t)
+		for _, id := range c.nodes(model.Journal) {
+			_, err := restore.Node(t.Context(), restore.Options{
+				From: from, Archive: c.ArchiveLocation(), Setting: c.Archive, Topology: c.Topology(), Node: id, Dir: c.DataDir(id), Cluster: c.ID, Copy: true,
+			})
+			c.must(err)
+		}
+		c.must(os.RemoveAll(from))
+		c.Start(c.Nodes()...)
+		wantRunning(c)
+		c.archived()
+		c.Stop(c.Nodes()...)
+	}
+	c.Start(c.Nodes()...)
+	c.move(false)
+	c.awaitNone("inherited/*/lane-*/*", "inherited/*/inherited/*/lane-*/*")
+	wantRunning(c)
+	c.wantFile(script, hashes[0], "data")
+}
+
+func TestTheHorizonEmptiesOnlyAncestorsThatAreContinued(t *testing.T) {
+	t.Parallel()
+	for _, rewind := range []bool{false, true} {
+		t.Run(fmt.Sprint("rewind=", rewind), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			c.KeepLocal.Duration = time.Millisecond
+			c.Start(c.Nodes()...)
+			c.archived()
+			horizon, journals := uint64(c.archived()), c.nodes(model.Journal)
+			c.archived()
+			c.Stop(c.Nodes()...)
+			if rewind {
+				copies := t.TempDir()
+				for _, id := range journals {
+					c.must(os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(c.DataDir(id))))
+				}
+				c.Start(c.Nodes()...)
+				c.archived()
+				c.wipe(c.Nodes()...)
+				for _, id := range journals {
+					c.must(os.Rename(filepath.Join(copies, id.String()), c.DataDir(id)))
+				}
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			defer running.Wait()
+			defer stop()
+			for _, id := range c.Nodes() {
+				recovers := id.Role() == model.Journal
+				running.Go(func() {
+					err := node.Run(ctx, node.Options{Cluster: c.Cluster.Cluster, ID: id, Log: slog.New(slog.DiscardHandler), AcceptLoss: recovers, Rewind: recovers && rewind})
+					if ctx.Err() == nil {
+						t.Errorf("%s has stopped: %v", id, err)
+					}
+				})
+			}
+			c.awaitWhole()
+			c.archived()
+			_, err := client.CallSlow(ctx, c.Client, time.Minute, client.API.MoveHorizon, &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: horizon}})
+			c.must(err)
+			c.awaitCollected(horizon)
+			kept, err := archive.Open(c.ArchiveLocation())
+			c.must(err)
+			defer kept.Close()
+			all, err := kept.Lineages(ctx)
+			c.must(err)
+			if first := all[slices.IndexFunc(all, func(l archive.Lineage) bool { return l.Origin.Cuts == nil })]; first.Leaf != rewind || (first.Problem == nil) != rewind {
+				t.Errorf("the first lineage is a history of its own: %v; %v", first.Leaf, first)
+			}
+		})
+	}
+}

@@ -22,7 +22,7 @@ Only the last was built. A keeper answers from the extracts before it asks its i
 
 **Only what the archive's latest record does not need is deleted, and what one record does not need, no later record can.**
 
-A record is created only once a restore would reach the decisions behind it, and once its checkpoint, its extracts and a copy of the catalog have been read back.
+A record is created only once a restore would reach the decisions behind it, and once its checkpoint, its extracts and two copies of the catalog have been read back.
 Records are numbered, each is made from the one before, and the store lets only one collector create a number. So a collector needs no lock: it may crash, run beside another, or wake up late.
 
 | Object | Why no later record needs it |
@@ -30,12 +30,13 @@ Records are numbered, each is made from the one before, and the store lets only 
 | Segment | The horizon only moves forward. |
 | Pack | A checkpoint uses only new packs, and those of the one before. |
 | Extract | Its name has the number of the record that it was written for. |
+| Run of a table | So has its name, unless a copy that the record keeps has named it already. |
 | Claim on a file | Expiry is final. That also covers claims which no log names, and those of jobs that a recovery lost. |
 | Piece of a file | Pieces lie in a generation for each record. A writer pins its pieces and then looks for a later record, and a sweep reads the pins after its record. |
 
 The price is that a data set in steady use is archived once in each generation. A retention therefore moves the horizon by a sixteenth of its period, or a day if that is less.
 
-A lineage also deletes from the ancestors in its own archive, unless another lineage there may need them. One that has an heir deletes nothing.
+A lineage also deletes from the ancestors whose whole history it holds, unless another lineage there may need them. One that has an heir deletes nothing.
 
 ## What failed
 
@@ -51,11 +52,10 @@ A running job of 32,000 epochs then replayed from its extracts in 0.4 s. Nothing
 ## Limits
 
 - The catalog keeps every job's description, arguments and result, and each index keeps 512 bytes for each segment that it has seen.
-- The catalog's copies are then the only record of expired jobs outside the nodes. If all are lost, a new replica waits for the next copy, and a restore needs `--partial`, which gives up the jobs that the grid had forgotten.
-- The runs of those copies are named by their bytes, so a late sweep can delete one that a new copy uses again. The next copy mends that.
-- A rewind to logs that need expired segments is refused. A recovery cannot tell without the `archive` setting, or if it fails to read the horizon's record, and such a cluster then archives nothing.
-- A cluster cannot know of one that was restored from its archive, and deletes what that one inherits. A mark in the old archive would let every forgotten drill stop the retention, so `restore` and `horizon` only say so.
-- A kept job's extracts stop at its end. So once the horizon passes an input that was rejected later, the job's log lacks that record, and does not say so.
+- Outside the nodes, expired jobs are only in the catalog's copies and in the record's own. If both are lost, a restore needs `--partial`, which gives up the jobs that the grid had forgotten.
+- A rewind to logs that need expired segments is refused. Without the `archive` setting it cannot tell, and its cluster stops taking inputs once the setting is back.
+- A cluster cannot know of one that was restored from its archive. A mark there would let every forgotten drill stop the retention, so a restore copies the history, unless given `--no-copy`.
+- A lineage that was given up is never swept.
 - If some of a kept job's history is lost, nothing is collected until an operator gives that job up.
 
 ## Second reading

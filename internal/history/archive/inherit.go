@@ -9,6 +9,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -114,6 +115,9 @@ func (a *Archive) copyLineage(ctx context.Context, from *Archive, under string) 
 			return ctx.Err()
 		}
 		names, err := from.list(ctx, key+"/")
+		if errors.Is(err, syscall.ENOTDIR) {
+			return nil // a stray file
+		}
 		for i := 0; err == nil && i < len(names); i++ {
 			err = descend(key+"/"+names[i], depth-1)
 		}
@@ -132,7 +136,7 @@ func (a *Archive) copyLineage(ctx context.Context, from *Archive, under string) 
 	return cmp.Or(copying.Wait(), err)
 }
 
-// copyObject reads its copy back. It passes over an object that has been deleted since it was listed.
+// copyObject reads its copy back. It passes over a stray folder, and an object that has been deleted since it was listed.
 func (a *Archive) copyObject(ctx context.Context, from *Archive, key, to string) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*uploadTimeout)
 	defer cancel()
@@ -142,7 +146,7 @@ func (a *Archive) copyObject(ctx context.Context, from *Archive, key, to string)
 	}
 	sum.Reset()
 	switch err := a.store.Write(ctx, to, func(object io.Writer) error { return from.store.Read(ctx, key, io.MultiWriter(object, sum)) }); {
-	case errors.Is(err, ErrMissing):
+	case errors.Is(err, ErrMissing), errors.Is(err, syscall.EISDIR):
 		return nil
 	case err != nil:
 		return fmt.Errorf("copying %s from %s to %s: %w", key, from.location, a.location, err)

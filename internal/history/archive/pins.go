@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -19,6 +20,9 @@ import (
 // record. A sweep sees its record, and then reads the pins. So at least one of them notices the other.
 
 const jobFolderPrefix = "files/job-"
+
+// claimName matches a claim or a pin, and no stray file.
+var claimName = regexp.MustCompile(`^[0-9a-f]+(\.pin-\d+)?$`)
 
 func piecesFolder(generation uint64) string {
 	if generation == 0 {
@@ -95,6 +99,9 @@ func (a *Archive) eachClaim(ctx context.Context, visit func(key string, size fun
 		}
 		reading.Go(func() (failure error) {
 			err := a.store.Walk(ctx, folder, "", func(name string, size func() int64) {
+				if !claimName.MatchString(name) {
+					return
+				}
 				c := proto.CloneOf(named)
 				if err := a.readMessage(ctx, folder+name, c); err == nil || IsLoss(err) {
 					failure = errors.Join(failure, visit(folder+name, size, c, err))

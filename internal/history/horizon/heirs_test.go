@@ -27,6 +27,10 @@ func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
 	script, hashes := c.script("data")
 	wantRunning := c.remember(c.tick(1, 1e9).Id)
 	c.archived()
+	folders, _ := filepath.Glob(filepath.Join(c.ArchivePrefix(), "files", "job-*"))
+	for _, folder := range []string{folders[0], filepath.Dir(folders[0])} {
+		c.must(os.WriteFile(filepath.Join(folder, ".DS_Store"), []byte("stray"), 0o600))
+	}
 	c.move(false)
 	c.Stop(c.Nodes()...)
 	for _, folder := range []string{"files", "extracts"} {

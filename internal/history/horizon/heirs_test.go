@@ -1,14 +1,11 @@
 package horizon_test
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,7 +14,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
-	"github.com/reprise-grid/reprise/internal/node"
 )
 
 func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
@@ -87,28 +83,19 @@ func TestTheHorizonEmptiesOnlyAncestorsThatAreContinued(t *testing.T) {
 					c.must(os.Rename(filepath.Join(copies, id.String()), c.DataDir(id)))
 				}
 			}
-			ctx, stop := context.WithCancel(t.Context())
-			var running sync.WaitGroup
-			defer running.Wait()
-			defer stop()
-			for _, id := range c.Nodes() {
-				recovers := id.Role() == model.Journal
-				running.Go(func() {
-					err := node.Run(ctx, node.Options{Cluster: c.Cluster.Cluster, ID: id, Log: slog.New(slog.DiscardHandler), AcceptLoss: recovers, Rewind: recovers && rewind})
-					if ctx.Err() == nil {
-						t.Errorf("%s has stopped: %v", id, err)
-					}
-				})
-			}
-			c.awaitWhole()
+			c.AcceptLoss, c.Rewind = true, rewind
+			c.Start(journals...)
+			c.AcceptLoss, c.Rewind = false, false
+			c.Start(c.nodes(model.Worker)...)
+			c.Wait(c.tick(1, 1))
 			c.archived()
-			_, err := client.CallSlow(ctx, c.Client, time.Minute, client.API.MoveHorizon, &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: horizon}})
+			_, err := client.CallSlow(t.Context(), c.Client, time.Minute, client.API.MoveHorizon, &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: horizon}})
 			c.must(err)
 			c.awaitCollected(horizon)
 			kept, err := archive.Open(c.ArchiveLocation())
 			c.must(err)
 			defer kept.Close()
-			all, err := kept.Lineages(ctx)
+			all, err := kept.Lineages(t.Context())
 			c.must(err)
 			if first := all[slices.IndexFunc(all, func(l archive.Lineage) bool { return l.Origin.Cuts == nil })]; first.Leaf != rewind || (first.Problem == nil) != rewind {
 				t.Errorf("the first lineage is a history of its own: %v; %v", first.Leaf, first)

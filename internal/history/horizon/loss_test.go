@@ -94,6 +94,7 @@ func TestARestoredClusterGoesOnWithoutWhatTheOldArchiveHasLost(t *testing.T) {
 	drill.Stop(drill.Nodes()...)
 
 	old.must(os.RemoveAll(filepath.Join(old.ArchivePrefix(), "runs-0")))
+	old.must(os.RemoveAll(filepath.Join(old.ArchivePrefix(), "catalog")))
 	saved := newCluster(t)
 	if _, err := saved.restoreFrom(old.ArchiveLocation(), false); !strings.Contains(fmt.Sprint(err), "--partial") {
 		t.Fatalf("a restore without any copy of the catalog: %v", err)

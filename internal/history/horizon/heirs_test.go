@@ -88,7 +88,6 @@ func TestTheHorizonEmptiesOnlyAncestorsThatAreContinued(t *testing.T) {
 			c.AcceptLoss, c.Rewind = false, false
 			c.Start(c.nodes(model.Worker)...)
 			c.Wait(c.tick(1, 1))
-			c.archived()
 			_, err := client.CallSlow(t.Context(), c.Client, time.Minute, client.API.MoveHorizon, &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: horizon}})
 			c.must(err)
 			c.awaitCollected(horizon)

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -11,13 +12,18 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-// lender gives a continuation the answers of the job that it continues. A strand borrows until its first request that the old one did not make.
+// lender gives a continuation the answers of the job that it continues. A thread, with its steps, borrows until its first request
+// that the old one did not make. No thread borrows for a session that was opened otherwise.
 type lender struct {
 	record  *record.Record
 	entries map[record.Place]*record.Entry
 
-	mu     sync.Mutex
-	parted map[string]bool
+	mu sync.Mutex
+	// parted has the threads that borrow no more, and threads the thread of each step's strand.
+	parted  map[string]bool
+	threads map[string]string
+	// changed has the sessions that the old job did not open alike, and busy those that have had a batch which was not borrowed.
+	changed, busy map[int64]bool
 	// lent has the tags of the batches that were borrowed.
 	lent map[int64]bool
 }
@@ -32,11 +38,25 @@ func newLender(ctx context.Context, api *client.Client, old uint64, own []record
 	if err != nil {
 		return nil, err
 	}
-	l := &lender{record: r, entries: newPlayback(r.Entries).entries, parted: map[string]bool{}, lent: map[int64]bool{}}
-	for i := range own {
-		l.note(&own[i], own[i].Borrowed)
+	return lenderOf(r, own), nil
+}
+
+func lenderOf(r *record.Record, own []record.Entry) *lender {
+	l := &lender{
+		record: r, entries: newPlayback(r.Entries).entries, parted: map[string]bool{}, threads: map[string]string{},
+		changed: map[int64]bool{}, busy: map[int64]bool{}, lent: map[int64]bool{},
 	}
-	return l, nil
+	for i := range own {
+		e := &own[i]
+		l.note(e, e.Borrowed)
+		// An entry does not name its step's strand, so that may be any which its own has begun.
+		for strand := range l.parted {
+			if e.Op == record.OpStep && strings.HasPrefix(strand, e.Strand+"/") {
+				l.parted[e.Strand] = true
+			}
+		}
+	}
+	return l
 }
 
 // ownOps are always carried out by the continuation itself.
@@ -47,14 +67,29 @@ var ownOps = map[string]bool{
 
 func (l *lender) same(e *record.Entry) bool {
 	old := l.entries[e.Place]
-	return old != nil && old.SameRequest(e)
+	return old != nil && old.SameRequest(e) && !l.changed[e.Session]
+}
+
+func (l *lender) thread(strand string) string { return cmp.Or(l.threads[strand], strand) }
+
+// beginStep puts a step's strand in its caller's thread. It may have parted before a resume.
+func (l *lender) beginStep(asked *request) {
+	thread := l.thread(asked.Strand)
+	if l.threads[asked.Name] = thread; l.parted[asked.Name] {
+		l.parted[thread] = true
+	}
 }
 
 func (l *lender) note(e *record.Entry, borrowed bool) {
+	if e.Op == record.OpOpen && !l.same(e) {
+		l.changed[e.Tag()] = true
+	} else if e.Op == record.OpSubmit && !borrowed {
+		l.busy[e.Session] = true
+	}
 	if borrowed {
 		l.lent[e.Tag()] = true
 	} else if e.Op != record.OpStep && (!l.same(e) || !ownOps[e.Op] && e.Op != record.OpSubmit && l.entries[e.Place].File == nil) {
-		l.parted[e.Strand] = true
+		l.parted[l.thread(e.Strand)] = true
 	}
 }
 
@@ -75,9 +110,12 @@ func (l *lender) lend(asked *request) (old *record.Entry, replies []message, len
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer func() { l.note(&asked.Entry, lent) }()
-	pollsOwn := asked.Op == record.OpPoll && asked.Job == 0 && asked.Batch != 0 && !l.lent[asked.Batch]
+	if asked.Op == record.OpStep {
+		l.beginStep(asked)
+	}
+	pollsOwn := asked.Op == record.OpPoll && asked.Job == 0 && (asked.Batch != 0 && !l.lent[asked.Batch] || asked.Batch == 0 && l.busy[asked.Session])
 	// The old sender has used numbers that this one would give to new messages.
-	if ownOps[asked.Op] || asked.Op == record.OpSend || l.parted[asked.Strand] || !l.same(&asked.Entry) || pollsOwn {
+	if ownOps[asked.Op] || asked.Op == record.OpSend || l.parted[l.thread(asked.Strand)] || !l.same(&asked.Entry) || pollsOwn {
 		return nil, nil, false
 	}
 	old = l.entries[asked.Place]
@@ -103,7 +141,7 @@ func (l *lender) lendPart(asked *request) ([]message, error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.parted[asked.Strand] {
+	if l.parted[l.thread(asked.Strand)] {
 		return nil, nil
 	}
 	kept, err := salvage(l.record.Replies[asked.Tag()], asked.Many)

@@ -47,6 +47,7 @@ type Command struct {
 	// Seed is 63 random bits, new for each command. A simulator that draws its shots from them never repeats any, however it is restarted.
 	Seed uint64
 
+	device  *device
 	task    *runner.Task
 	circuit func() (*Circuit, error)
 	// together is how many shots must fit in the window for any to be kept.
@@ -72,6 +73,9 @@ func (c *Command) LongestShot() float64 { return c.task.LongestShot(c.together) 
 // It waits while the journal is behind, and returns an error once the command is to stop. It is not safe for concurrent use.
 // A shot that no program could read, such as one with a whole number from 2⁶³, fails the command.
 func (c *Command) Shot(values map[string]any) error {
+	if c.device.Streams && c.Stream && c.packing == nil { // The shot was taken just now, and is an answer of its own.
+		c.task.SetSettings(c.device.status.Load().settings)
+	}
 	return cmp.Or(c.report(values), c.task.Work().Err())
 }
 
@@ -111,7 +115,7 @@ func (c *Command) pack(value any) error {
 // readable encodes a shot. A cell would drop one that it cannot read, and the rest would pass for a fair sample.
 func readable(number int, shot map[string]any) ([]byte, error) {
 	what := "shot " + strconv.Itoa(number)
-	payload, err := json.Marshal(shot)
+	payload, err := encode(shot)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", what, err)
 	}
@@ -159,6 +163,7 @@ func (c *Command) Sampled(shots []string) (any, error) {
 }
 
 func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
+	defer dev.watchOverrun(t.Context())()
 	r, err := t.Request()
 	if err != nil {
 		return nil, err
@@ -179,7 +184,7 @@ func (dev *device) command(t *runner.Task, r runner.Request) *Command {
 		ID:      fmt.Sprintf("%d.%d.%d", window.Cell.Job(), window.Cell.Part(), t.Command.Tag),
 		Program: r.Program, Shots: r.Shots, Inputs: r.Inputs.Fixed, Stream: r.Stream,
 		Deadline: time.Now().Add(t.Left()), Fence: window.Fence, Seed: rand.Uint64() >> 1,
-		task: t, together: r.Shots, circuit: sync.OnceValues(func() (*Circuit, error) { return dev.read(t, r) }),
+		device: dev, task: t, together: r.Shots, circuit: sync.OnceValues(func() (*Circuit, error) { return dev.read(t, r) }),
 	}
 	if r.Stream && dev.Streams {
 		c.together = 1
@@ -205,7 +210,7 @@ func (dev *device) carryOut(c *Command) ([]byte, error) {
 	if err = cmp.Or(c.lostShot, err); err != nil {
 		return nil, err
 	}
-	return json.Marshal(value)
+	return encode(value)
 }
 
 func (dev *device) read(t *runner.Task, r runner.Request) (*Circuit, error) {

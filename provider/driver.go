@@ -3,7 +3,6 @@ package provider
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,8 +48,8 @@ type wait struct {
 type device struct {
 	Device
 	log *slog.Logger
-	// checking is held during a Check, so that an old answer cannot replace a newer one.
-	checking sync.Mutex
+	// checking has an element during a Check, so that an old answer cannot replace a newer one.
+	checking chan struct{}
 	// calls has an element for each Check that has not returned.
 	calls  chan struct{}
 	status atomic.Pointer[status]
@@ -88,7 +87,7 @@ func newDriver(ctx context.Context, provider string, devices []Device, log *slog
 			return nil, fmt.Errorf("device %s needs a size of at least 1, and a function that runs commands", dev.Name)
 		}
 		named[dev.Name] = true
-		d.devices = append(d.devices, &device{Device: dev, log: log.With("device", dev.Name), calls: make(chan struct{}, maxChecks)})
+		d.devices = append(d.devices, &device{Device: dev, log: log.With("device", dev.Name), checking: make(chan struct{}, 1), calls: make(chan struct{}, maxChecks)})
 		descriptions = append(descriptions, &reprisev1.Device{Name: provider + "/" + dev.Name, Provider: provider, Domain: dev.Domain, Size: uint32(dev.Size)})
 	}
 	d.Driver = runner.New(provider, descriptions)
@@ -187,12 +186,16 @@ func (dev *device) check(ctx context.Context) bool {
 	if dev.Check == nil {
 		return true
 	}
-	dev.checking.Lock()
-	defer dev.checking.Unlock()
+	select {
+	case dev.checking <- struct{}{}:
+		defer func() { <-dev.checking }()
+	case <-ctx.Done():
+		return false
+	}
 	said, err := dev.ask(ctx)
 	latest := &status{target: said.Target}
 	if err == nil && said.Settings != nil {
-		latest.settings, err = json.Marshal(said.Settings)
+		latest.settings, err = encode(said.Settings)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -266,9 +269,7 @@ func (dev *device) fail(cause error) {
 func (dev *device) run(t *runner.Task) {
 	dev.user.Store(t.Command.Window)
 	defer dev.user.Store(nil)
-	returned := dev.watchOverrun(t.Context())
 	outcome, err := dev.execute(t)
-	returned()
 	if err == nil {
 		t.Answer(model.FlagLast|model.FlagJSON, 0, outcome)
 		return
@@ -280,9 +281,12 @@ func (dev *device) run(t *runner.Task) {
 		t.Answer(model.FlagLast|model.FlagTimeout, 0, nil)
 		return
 	}
-	if !dev.check(t.Context()) {
+	// However slow the check, the error must come inside the window.
+	patience, cancel := context.WithTimeout(t.Context(), t.Left()/2)
+	defer cancel()
+	if !dev.check(patience) && patience.Err() == nil {
 		// The next poll abandons it. An outage that ends sooner leaves the error to stand.
-		t.Sleep(checkInterval / 2)
+		t.Sleep(min(checkInterval, t.Left()) / 2)
 	}
 	t.Fail(err)
 }

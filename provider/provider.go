@@ -37,8 +37,9 @@ type Device struct {
 	Domain reprisev1.Domain
 	// Size counts its qubits or oscillators.
 	Size int
-	// Run carries out one command, and returns its outcome as a value for encoding/json. An error fails only that
-	// command. The context ends with the window: stop then, since the device's next command waits for Run to return.
+	// Run carries out one command, and returns its outcome as a value for encoding/json, in which floats stay floats.
+	// An error or a panic fails only that command.
+	// The context ends with the window: stop then, since the device's next command waits for Run to return.
 	// If that takes over five seconds, the device is down until it does. The context also ends after five seconds without
 	// news from the cluster. An outcome that Run still returns then is delivered.
 	Run func(context.Context, *Command) (any, error)

@@ -22,6 +22,9 @@ const (
 	// maxExpansionSteps bounds the work of Bind. MaxOps alone would not: empty
 	// gates and loops can expand exponentially into nothing.
 	maxExpansionSteps = 10_000_000
+	// maxDepth bounds the compiler's recursion, since nothing recovers from a stack's overflow. MaxNesting alone would
+	// not: blocks, subroutines, gates and expressions lie in each other, and a listing nests each case of a switch.
+	maxDepth = 5 * MaxNesting
 	// cheapQubits is how many cost little to simulate. Tools pad wide registers with id, which must not make those too large.
 	cheapQubits = 12
 )

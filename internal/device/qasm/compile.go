@@ -98,6 +98,7 @@ type compiler struct {
 	circuit Circuit
 	ops     []Op
 	steps   int // spent of maxExpansionSteps
+	depth   int // of maxDepth
 	stopped func() error
 	// lister, if set, takes all but the classical operations.
 	lister *lister
@@ -133,6 +134,16 @@ func (c *compiler) spend(line, steps int) error {
 	}
 	return c.stopped()
 }
+
+// descend begins a level of recursion, which ascend ends even if it fails.
+func (c *compiler) descend(line int) error {
+	if c.depth++; c.depth > maxDepth {
+		return errorAt(line, "blocks, cases, calls and expressions together nest over the limit of %d levels", maxDepth)
+	}
+	return nil
+}
+
+func (c *compiler) ascend() { c.depth-- }
 
 func (c *compiler) emit(ops ...Op) error {
 	for _, op := range ops {
@@ -208,6 +219,13 @@ func (c *compiler) finish() *Circuit {
 }
 
 func (c *compiler) statements(statements []statement) error {
+	if len(statements) == 0 {
+		return nil
+	}
+	defer c.ascend()
+	if err := c.descend(statements[0].line); err != nil {
+		return err
+	}
 	if c.lister != nil {
 		statements = c.program.withoutSwitchDummies(statements)
 	}

@@ -1,6 +1,7 @@
 package qasm
 
 import (
+	"cmp"
 	"errors"
 	"math"
 )
@@ -63,7 +64,8 @@ func (c *compiler) integer(e *expr) (int, error) {
 
 // formula compiles an expression. With realMaths, / and ** treat integers as floats, and no arithmetic wraps.
 func (c *compiler) formula(e *expr, realMaths bool) (formula, error) {
-	if err := c.spend(e.line, 1); err != nil {
+	defer c.ascend()
+	if err := cmp.Or(c.descend(e.line), c.spend(e.line, 1)); err != nil {
 		return formula{}, err
 	}
 	switch e.kind {

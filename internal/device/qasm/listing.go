@@ -140,7 +140,13 @@ func (l *lister) addOp(op Op) error {
 
 func (c *compiler) listGate(line int, name string, g *gate, args []float64, modifiers []boundModifier, qubits []int) error {
 	if slices.ContainsFunc(args, func(arg float64) bool { return !finite(arg) }) {
-		return errorAt(line, "a gate's argument must be a finite real number")
+		if g != c.gates[name] || g == c.library["delay"] {
+			return errorAt(line, "a gate's argument must be a finite real number")
+		}
+		// The circuit's own gate may ignore it, as Qiskit's state preparation does its complex amplitudes.
+		if len(modifiers) == 0 {
+			return c.apply(line, g, args, qubits)
+		}
 	}
 	if len(modifiers) == 0 {
 		standard, err := c.standardName(line, name, g, args)

@@ -49,6 +49,8 @@ func (c *compiler) condition(e *expr) (Condition, error) {
 		return Condition{}, errorAt(e.line, "this device does not support a condition that acts on qubits")
 	case f.constant != nil:
 		return constantCondition(f.constant.isTrue()), nil
+	case len(c.ops) > 0: // It may read what they store.
+		return Condition{}, errorAt(c.ops[0].Line, unsupportedVariables)
 	}
 	if op := map[string]string{"&&": "and", "||": "or", "!": "not"}[e.text]; op != "" && e.kind != exprName {
 		joined := Condition{Op: op}
@@ -80,6 +82,9 @@ func (c *compiler) cellsRead(e *expr) (cells []int, err error) {
 	case e.kind == exprName || e.kind == exprIndex:
 		// If the run decides the index, any of the register may be read.
 		if s, err := c.reference(e); err == nil || e.kind == exprName {
+			if s.kind == typeQubit { // A subroutine's argument.
+				return nil, err
+			}
 			return s.cells, err
 		}
 	}

@@ -69,6 +69,16 @@ func TestListings(t *testing.T) {
 		"uint[1] switch_dummy; switch_dummy = uint[2](c); switch (switch_dummy) { case 1 { x q[0]; } }":         "line 2: this device does not support classical variables",
 		"int switch_dummy; switch_dummy = c; switch (switch_dummy) { case 1 { } } if (switch_dummy[0]) x q[0];": "line 2: this device",
 
+		// A gate may name other qubits than those that it is given, and ignore its arguments.
+		"gate x a { cx a, q[3]; cx a, q[4]; } x q[0];":   "cx [0 3]; cx [0 4]",
+		"gate z a { s q[0]; s q[0]; } z q[1];":           "s [0]; s [0]",
+		"gate prepare(t) a { h a; } prepare(0.8j) q[0];": "h [0]",
+		"gate turn(t) a { rx(t) a; } turn(0.8j) q[0];":   "line 2: a gate's argument must be a finite",
+
+		"def one(qubit a) -> bit { return 1; } if (c[0] == one(q[70])) x q[0];":                "if_else b0 {x [0]}",
+		"def odd(qubit a, bit[2] s) -> bit { return s[0] ^ s[1]; } if (odd(q[70], c)) x q[7];": "line 2: this device does not support classical variables",
+		"def f(qubit a, bit b) -> int { if (b) x a; return 0; } f(q[0], c[0]);":                "line 2: this device does not support classical variables",
+
 		"c = 1;":                "line 2: this device does not support classical variables",
 		"x q[0]; x $1;":         "line 2: this device does not support declared and physical qubits",
 		"delay[2 * 5ns] q[0];":  "line 2: this device supports only delays of a plain length",
@@ -87,6 +97,23 @@ func TestListings(t *testing.T) {
 			t.Errorf("%s\n got %v\nwant %s", source, err, want)
 		} else if err == nil && show(listing.Instructions) != want {
 			t.Errorf("%s\n got %s\nwant %s", source, show(listing.Instructions), want)
+		}
+	}
+}
+
+func TestNestingOfAllKindsTogetherIsBounded(t *testing.T) {
+	calls := "def f0() { }"
+	for n := range 8 {
+		calls += fmt.Sprintf("def f%d() { %s f%d(); }", n+1, strings.Repeat("if (true) ", 1500), n)
+	}
+	switches := strings.Repeat("switch (0) {"+strings.Repeat("case 1 {}", 1999)+"default {", 6) + strings.Repeat("}}", 6)
+	for name, source := range map[string]string{"calls": calls + "f8();", "switches": switches} {
+		program, err := qasm.Parse(source)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := program.List(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "together nest over the limit") {
+			t.Errorf("nested %s gave %v", name, err)
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package qasm_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -226,6 +228,7 @@ func FuzzCompile(f *testing.F) {
 	f.Add(prelude + `negctrl(2) @ pow(0.5) @ inv @ h q[0], q[1], q[2]; while (c != "101") { c = measure q; continue; }`)
 	f.Add(prelude + `float f; f = 1.5 * uint[2](c); switch (c) { case 0, 1 { gphase(pi); } default { box[1ns] { reset $1; } } }`)
 	f.Add(prelude + `def f(qubit a, int n) -> bit { if (n > 1) return measure a; return 0; } while (!f(q[0], c)) { c[0] = f($1, 2); }`)
+	f.Add(prelude + `gate x a { cx a, q[2]; } def f(qubit a) -> bit { return 1; } if (c[0] == f(q[2])) x q[0];`)
 	f.Fuzz(func(t *testing.T, source string) {
 		program, err := qasm.Parse(source)
 		if err != nil {
@@ -238,7 +241,26 @@ func FuzzCompile(f *testing.F) {
 		if circuit, err := program.Bind(inputs); err == nil {
 			checkRunnable(t, circuit)
 		}
+		if listing, err := program.List(t.Context(), inputs); err == nil {
+			checkListed(t, listing, listing.Instructions)
+			if _, err := json.Marshal(listing); err != nil {
+				t.Fatal(err)
+			}
+		}
 	})
+}
+
+func checkListed(t *testing.T, listing *qasm.Listing, block []qasm.Instruction) {
+	outside := func(numbers []int, count int) bool {
+		return slices.ContainsFunc(numbers, func(n int) bool { return n < 0 || n >= count })
+	}
+	for _, each := range block {
+		if outside(each.Qubits, listing.Qubits) || outside(each.Bits, listing.Bits) {
+			t.Fatalf("an instruction is unsound: %+v", each)
+		}
+		checkListed(t, listing, each.Body)
+		checkListed(t, listing, each.Else)
+	}
 }
 
 func checkRunnable(t *testing.T, circuit *qasm.Circuit) {

@@ -72,10 +72,11 @@ func (c *compiler) standardName(line int, name string, g *gate, args []float64) 
 	return name, nil
 }
 
-// probe returns the columns of a gate's matrix, one after another, or nil if it resets a qubit.
+// probe returns the columns of a gate's matrix, one after another, or nil if it resets a qubit or acts on one that it is not given.
 func (c *compiler) probe(line int, g *gate, args []float64) ([]complex128, error) {
-	ops, _, err := c.expand(line, g, args, nil, sequence(0, g.qubits))
-	if err != nil || slices.ContainsFunc(ops, func(op Op) bool { return op.Kind != OpGate }) {
+	const unnamed = 2 * MaxDeclaredQubits // past the declared qubits and the physical ones
+	ops, places, err := c.expand(line, g, args, nil, sequence(unnamed, g.qubits))
+	if err != nil || len(places) > g.qubits || slices.ContainsFunc(ops, func(op Op) bool { return op.Kind != OpGate }) {
 		return nil, err
 	}
 	size := 1 << g.qubits

@@ -125,6 +125,7 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 	d.workers.Go(func() {
 		dev.busy.Lock()
 		defer dev.busy.Unlock()
+		defer t.failOnPanic()
 		t.AwaitNews(t.ctx)
 		if t.ctx.Err() == nil && t.Left() > 0 {
 			t.waited.Store(int64(t.Elapsed()))

@@ -3,6 +3,9 @@ package runner
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,6 +145,14 @@ func (t *Task) Answer(flags model.Flags, key int, payload []byte) {
 
 // Fail gives the command an error as its outcome.
 func (t *Task) Fail(err error) { t.Answer(model.FlagLast|model.FlagError, 0, []byte(err.Error())) }
+
+// failOnPanic is deferred, so that no command can end the process, with every other device's command.
+func (t *Task) failOnPanic() {
+	if cause := recover(); cause != nil {
+		slog.Error("a command panicked", "device", t.Device.GetName(), "cause", cause, "stack", string(debug.Stack()))
+		t.Fail(fmt.Errorf("panic: %v", cause))
+	}
+}
 
 // finishAt stops a command, and fails it unless it has an answer from before that time.
 func (t *Task) finishAt(at model.Time, err error) {

@@ -100,6 +100,21 @@ def test_a_late_shot_and_an_endless_estimate_fail_nothing_else(client, dial):
     assert (events(session.job, "retry"), dial.process.poll()) == ([], None)
 
 
+def test_a_command_may_finish_when_its_provider_is_stopped(client, dial):
+    before = len(dial.runs())
+    with client.session("dial/dial", 30) as session:
+        with dial.being("hold"):
+            batch = session.submit([{"step": 1}], shots=1)
+            eventually(lambda: len(dial.runs()) > before)
+            for process in dial.process, dial.agent():  # as a service manager does
+                process.terminate()
+                time.sleep(0.1)
+        code = dial.process.wait(30)
+        dial.start()
+        assert (batch.result(30)[0].ok, len(dial.runs()), code) == (True, before + 1, 0)
+    dial.await_up()
+
+
 def test_a_device_is_down_while_a_command_outstays_its_window(client, dial):
     with dial.being("hold"):
         with client.book("dial/dial", 1) as booking, pytest.raises(reprise.DeviceError):

@@ -1,6 +1,10 @@
 package commands
 
 import (
+	"os"
+	"os/signal"
+	"syscall"
+
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/internal/cli/devicepipe"
@@ -19,6 +23,8 @@ func newAgentCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			agent.Node = args[0]
+			// A service manager may signal this process as well as its parent, which passes that on. The second must not cut commands short.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 			return devicepipe.Serve(command.Context(), agent, command.InOrStdin(), command.OutOrStdout())
 		},
 	}

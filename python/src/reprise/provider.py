@@ -9,6 +9,7 @@ import json
 import logging
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -179,6 +180,7 @@ def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] 
     """Serves as the agent ``node``, until it is stopped or removed. Raises RepriseError if it fails.
 
     It needs the ``reprise`` command on the PATH, whose log goes to standard error. If either process dies, both stop.
+    On Ctrl-C or SIGTERM, running commands have three seconds to finish, unless you handle that signal yourself.
     """
     if not (binary := shutil.which("reprise")):
         raise RepriseError("serving devices needs the reprise command on the PATH")
@@ -194,7 +196,8 @@ def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] 
         agent = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert agent.stdin is not None and agent.stdout is not None
         try:
-            _Server(devices, apart, agent.stdin).answer(agent.stdout)
+            with _stopping_first(agent):
+                _Server(devices, apart, agent.stdin).answer(agent.stdout)
         finally:
             agent.terminate()
             agent.stdout.close()
@@ -203,6 +206,35 @@ def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] 
             code = agent.wait()
     if code != 0:
         raise RepriseError(f"{node} stopped with status {code}; its log, on standard error, says why")
+
+
+@contextmanager
+def _stopping_first(agent: "subprocess.Popen[bytes]") -> Iterator[None]:
+    """Passes a first signal on to the agent, whose calls must be answered until it has left."""
+    usual = {signal.SIGINT: signal.default_int_handler, signal.SIGTERM: signal.SIG_DFL}
+    may_handle = threading.current_thread() is threading.main_thread()
+    taken = {number: signal.getsignal(number) for number in usual if may_handle}
+    taken = {number: handler for number, handler in taken.items() if handler in usual.values()}
+    interrupted = False
+
+    def restore() -> None:
+        for number, handler in taken.items():
+            signal.signal(number, handler)
+
+    def stop(number: int, _: object) -> None:
+        nonlocal interrupted
+        interrupted = taken[signal.Signals(number)] is signal.default_int_handler
+        restore()
+        agent.terminate()
+
+    for number in taken:
+        signal.signal(number, stop)
+    try:
+        yield
+    finally:
+        restore()
+    if interrupted:
+        raise KeyboardInterrupt
 
 
 @contextmanager

@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime, timedelta
 
+import cirq
 import pytest
 from cluster import eventually, granted
 from qiskit import QuantumCircuit, transpile
@@ -11,6 +12,7 @@ from qiskit.providers import JobError, JobStatus, JobTimeoutError
 from qiskit.providers.exceptions import QiskitBackendNotFoundError
 
 import reprise
+import reprise.cirq
 from reprise.qiskit import get_backend
 
 DEVICE = "beta/q0"
@@ -42,6 +44,21 @@ def test_backends_and_primitives_run_in_their_owners_booking(cluster, client, us
                 assert BackendEstimatorV2(backend=held).run([(QuantumCircuit(1), "Z")]).result()[0].data.evs == 1
         assert get_backend("beta/q1", client=client).run(one()).batch.session.id != booking.id
     assert len(granted(booking.job)) == 1
+
+
+def test_a_booking_is_joined_only_if_its_device_meets_the_needs(client):
+    needs, measured = {"providers": ["alpha"]}, cirq.Circuit(cirq.measure(cirq.LineQubit(0)))
+    with client.book(DEVICE, 600) as booking:
+        booking.hold()
+        assert get_backend(client=client, needs=needs).run(one()).result(30).device.startswith("alpha/")
+        assert reprise.cirq.Sampler(client=client, needs=needs).run(measured).outcome.device.startswith("alpha/")
+
+
+def test_cirq_asks_for_a_device_that_has_its_physical_qubits(client, monkeypatch):
+    qubit, asked, submit = cirq.LineQubit(0), [], reprise.Session._submit_alone
+    monkeypatch.setattr(reprise.Session, "_submit_alone", lambda *given: asked.append(given[-1]) or submit(*given))
+    reprise.cirq.Sampler(client=client, qubits={qubit: 15}).run(cirq.Circuit(cirq.measure(qubit)))
+    assert asked[0]["needs"]["qubits"] == 16
 
 
 @pytest.mark.parametrize("end", [reprise.Session.close, reprise.Session.cancel])

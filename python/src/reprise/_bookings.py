@@ -36,8 +36,8 @@ class OwnBookings(PerProcess):
     def _enter_process(self) -> None:
         self._lock = threading.Lock()
 
-    def in_the_way(self, device: str, seconds: Seconds, project: str | None) -> Session | None:
-        """Returns a booking that is open on a quantum device, or that a window of ``seconds`` there would wait for."""
+    def in_the_way(self, device: str, suited: list[str], seconds: Seconds, project: str | None) -> Session | None:
+        """Returns a booking that is open on a ``suited`` device, or that a window of ``seconds`` would wait for."""
         self._user = self._user or self._client._transport.call("WhoAmI", {})["user"]
         jobs = list(self._client._pages("ListJobs", "jobs", {"owner": self._user, "liveOnly": True}))
         live = {int(job["id"]) for job in jobs}
@@ -47,24 +47,26 @@ class OwnBookings(PerProcess):
             spec = job.get("spec", {})
             if _MARK in spec.get("argsJson", "") and project in (None, spec.get("project")):
                 args = json.loads(spec["argsJson"])
-                key = self._key(int(job["id"]), args, device, seconds)
+                key = self._key(int(job["id"]), args, device, suited, seconds)
                 if key is not None and takes_commands(session := self._session(int(job["id"]), args, key)):
                     return session
         return None
 
-    def _key(self, job: int, args: Json, device: str, seconds: Seconds) -> int | None:
+    def _key(self, job: int, args: Json, device: str, suited: list[str], seconds: Seconds) -> int | None:
         """Which of a booking's sessions serves the device, if one does."""
         now = datetime.now(UTC)
         targets = args.get("together", [args])
         for window in self._client.reservations(job=job):
-            if not is_in_the_way(window, args, device, seconds, now):
+            if window.device not in suited or not is_in_the_way(window, args, device, seconds, now):
                 continue
-            domain = self._client.device(window.device).domain
+            up = [each.name for each in self._client.devices() if each.name in suited and not each.down]
+            if up and window.device not in up:
+                continue
             names = [target["device"] for target in targets]
-            if domain == "quantum" and window.device in names:
+            if window.device in names:
                 return names.index(window.device)
             # Of several sessions that asked for any device, only the job knows which got this one.
-            if domain == "quantum" and "quantum" in names and (device == "quantum" or names.count("quantum") == 1):
+            if "quantum" in names and (device == "quantum" or names.count("quantum") == 1):
                 return names.index("quantum")
         return None
 

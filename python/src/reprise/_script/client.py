@@ -25,11 +25,13 @@ _bookings: list[ScriptSession] = []
 
 
 class _ScriptBookings(OwnBookings):
-    def in_the_way(self, device: str, seconds: Seconds, project: str | None) -> Session | None:
+    def in_the_way(self, device: str, suited: list[str], seconds: Seconds, project: str | None) -> Session | None:
         for booking in [each for each in _bookings if not each._closed]:
             try:
                 window = booking.hold()
             except DeviceError:
+                continue
+            if window.device not in suited and host.FORMAT >= 3:  # An earlier record has the run in the booking.
                 continue
             if is_in_the_way(
                 window, booking._args, device, seconds, datetime.fromtimestamp(host.ask("now").answer, UTC)

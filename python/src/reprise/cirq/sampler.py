@@ -86,7 +86,7 @@ class Sampler(cirq.Sampler):
                 else:
                     results[n] += [_result(np.zeros((0, 0), np.uint8), each.label, {}) for _ in each.label["params"]]
         if commands:
-            results |= _results(self._submit(commands, max(len(each.all_qubits()) for each in programs)), None)[0]
+            results |= _results(self._submit(commands, max(map(self._width, programs))), None)[0]
         for n, its in enumerate(points):
             for result, point in zip(results[n], its, strict=True):
                 result._params = point
@@ -97,21 +97,30 @@ class Sampler(cirq.Sampler):
     async def run_batch_async(self, *args: Any, **keywords: Any) -> list[list[Result]]:
         return self._run(*args, **keywords)
 
+    def _width(self, program: cirq.AbstractCircuit) -> int:
+        if self._qubits is None:
+            return len(program.all_qubits())
+        return max((self._qubits.get(qubit, 0) + 1 for qubit in program.all_qubits()), default=0)
+
     def _submit(self, commands: list[Command], width: int) -> Batch:
         rules: Json = {"stream": True, "counts_only": True}
         if isinstance(self._device, Session):
             return self._device._submit(commands, 1, rules)
-        sizes = {each.name: each.size for each in self.client.devices() if each.domain == "quantum"}
+        devices = {each.name: each for each in self.client.devices() if each.domain == "quantum"}
         if self._device == "quantum":
             rules["needs"] = {"qubits": width, "gates": []}
-            rules["unfit"] = [name for name, size in sizes.items() if size < width]
-        elif self._device not in sizes:
+            rules["unfit"] = [name for name, each in devices.items() if each.size < width]
+        elif self._device not in devices:
             raise ValueError(f"there is no quantum device {self._device!r}; Client.devices() lists them")
-        if booking := self.client._bookings.in_the_way(self._device, self._seconds, self._options.get("project")):
+        queue, project = split_options(self._options)[0], self._options.get("project")
+        suited = [
+            name for name, each in devices.items() if each.has(queue["needs"]) and name not in rules.get("unfit", ())
+        ]
+        if booking := self.client._bookings.in_the_way(self._device, suited, self._seconds, project):
             if tags := self._options.get("tags"):
                 booking.job.tag(tags)
-            rules |= {"then": seconds_of(self._seconds), "queue": split_options(self._options)[0]}
-            return booking._submit(commands, 1, rules | ({"device": self._device} if self._device in sizes else {}))
+            rules |= {"then": seconds_of(self._seconds), "queue": queue}
+            return booking._submit(commands, 1, rules | ({"device": self._device} if self._device in devices else {}))
         session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._options)
         return session._submit_alone(commands, 1, rules)
 

@@ -79,6 +79,7 @@ class RepriseBackend(BackendV2):
             raise BackendNotFound("not_found", f"no device {device!r} has {self._queue['needs']}; see Client.devices()")
         self._target: Target | None = None
         self._description = UNRESTRICTED
+        self._is_described = False
         self._describing = strands.shared("target")
         self._device = device
         self._seconds = seconds
@@ -99,6 +100,7 @@ class RepriseBackend(BackendV2):
         if self._target is None:
             with strands.entered(self._describing):
                 self._description = self._described()
+            self._is_described = self._description is not UNRESTRICTED  # A pickle keeps no identity.
             self._target = target_of(self._description, max(each.size for each in self._devices))
         return self._target_for_aer() if aer.is_asking() else self._target
 
@@ -111,7 +113,7 @@ class RepriseBackend(BackendV2):
 
     def _may_place_qubits(self) -> bool:
         """Whether a device may have to choose the physical qubits of a circuit that has no layout."""
-        return self.target.build_coupling_map() is not None or self._description is UNRESTRICTED
+        return self.target.build_coupling_map() is not None or not self._is_described
 
     def _target_for_aer(self) -> Target:
         qubits = self.target.num_qubits  # That reads the description.
@@ -204,14 +206,13 @@ class RepriseBackend(BackendV2):
     @as_qiskit()
     def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
         """Submits circuits that have been exported already."""
-        shared = self.held or (self._own_booking() if self._may_join else None)
-        if shared and not shared._takes_sweeps:
-            commands = list(row_by_row(commands))
         rules: Json = {"stream": stream, "counts_only": True}
         named = {} if self._device == "quantum" else {"device": self._device}
         commands = [replace(each, label=each.label | {"wanted": {"memory": stream} | named}) for each in commands]
         rules |= placement([each.label.pop("needs") for each in commands], self._devices)
-        if shared:
+        if shared := self.held or (self._own_booking(rules["unfit"]) if self._may_join else None):
+            if not shared._takes_sweeps:
+                commands = list(row_by_row(commands))
             if not self._tags.items() <= shared.job._line.status.tags.items():
                 shared.job.tag(self._tags)
             if not self.held:
@@ -248,10 +249,13 @@ class RepriseBackend(BackendV2):
         return one
 
     @as_qiskit()
-    def _own_booking(self) -> Session | None:
-        if self._joined and takes_commands(self._joined):
+    def _own_booking(self, unfit: Sequence[str] = ()) -> Session | None:
+        is_named = self._device != "quantum"
+        if self._joined and (is_named or not unfit) and takes_commands(self._joined):
             return self._joined
-        return self.client._bookings.in_the_way(self._device, self._seconds, self._session_options.get("project"))
+        suited = [self._device] if is_named else [each.name for each in self._devices if each.name not in unfit]
+        project = self._session_options.get("project")
+        return self.client._bookings.in_the_way(self._device, suited, self._seconds, project)
 
     @as_qiskit()
     def retrieve_job(self, job_id: str) -> RepriseJob:

@@ -6,12 +6,10 @@ python -m reprise.qiskit.agent agent-3 aer=qiskit_aer:AerSimulator --cluster rep
 import argparse
 import functools
 import logging
-import math
 import os
 import pickle
 import pkgutil
 import random
-import signal
 import sys
 import time
 from collections import Counter
@@ -23,15 +21,16 @@ from typing import Any
 from qiskit import QuantumCircuit, transpile
 from qiskit.exceptions import QiskitError
 from qiskit.providers import BackendV2, JobV1
+from qiskit.transpiler import TranspilerError, generate_preset_pass_manager
 from qiskit.transpiler.passes import GatesInBasis
 
 from .. import provider
 from .._wire import Json
 from ..errors import RepriseError
+from .export import IN_PLACE_MARK
 from .listing import circuit_of, fenced, shot_reader, written_bits
 from .target import describe
 
-_DESCRIPTION_LIFE_S = 60
 _LONGEST_POLL_S = 0.5
 _FETCH_RETRIES = 3
 # A backend keeps all of a result's different outcomes, or with memory all its shots, in several copies.
@@ -46,8 +45,9 @@ _log = logging.getLogger("reprise.provider")
 class BackendDevice(provider.Device):
     """Calls ``backend.run`` at most once for each command, with ``run_options``, on a circuit named by its id.
 
-    A circuit that is native already runs as it is. Any other is transpiled, on the same qubits if it names physical
-    ones. ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
+    A circuit that is native already runs as it is. Any other is translated without optimising, on the same qubits if
+    it names physical ones. One of a mitigated estimate fails if it would have to be routed.
+    ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
     ``qubits`` defaults to the backend's, or to 24 if it states none.
     ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is one of Qiskit's
     local simulators, with neither it nor this class extended. Such a one follows every change, and runs in this
@@ -72,7 +72,7 @@ class BackendDevice(provider.Device):
         if shot_seconds is None:
             shot_seconds = getattr(backend, "default_rep_delay", None) or 0
         self._shot_seconds = shot_seconds
-        self._status, self._described_at = provider.Status(), -math.inf
+        self._status = provider.Status()
 
     def _forked(self) -> None:
         # If Qiskit or Aer had started their pools of threads, the fork has left those without any.
@@ -108,11 +108,11 @@ class BackendDevice(provider.Device):
     def check(self) -> provider.Status:
         if hasattr(self.backend, "status") and not (status := self.backend.status()).operational:
             raise RepriseError(f"{self.backend.name} is not operational: {status.status_msg}")
-        if time.monotonic() - self._described_at > _DESCRIPTION_LIFE_S:
-            target = describe(self.backend.target, self._shot_seconds)
-            calibration = [[e.name, e.qubits, e.seconds, e.error] for e in target.instructions if e.seconds or e.error]
-            settings = {"backend": self.backend.name, "version": self.backend.backend_version, "gates": calibration}
-            self._status, self._described_at = provider.Status(target, settings), time.monotonic()
+        target = describe(self.backend.target, self._shot_seconds)
+        calibration = [[e.name, e.qubits, e.seconds, e.error] for e in target.instructions if e.seconds or e.error]
+        settings = {"backend": self.backend.name, "version": self.backend.backend_version, "gates": calibration}
+        if (latest := provider.Status(target, settings)) != self._status:  # The kit sends each new object.
+            self._status = latest
         return self._status
 
     def run(self, command: provider.Command) -> object:
@@ -121,7 +121,7 @@ class BackendDevice(provider.Device):
         kept = command.shots if memory else min(command.shots, 1 << len(measured))
         if kept * bits > _MAX_RESULT_BITS:
             raise provider._misfit("the result would take too much of the device's memory", _MAX_RESULT_BITS // bits)
-        circuit = self._native(command.circuit, command.id)
+        circuit = self._native(command.circuit, command.id, IN_PLACE_MARK in command.program)
         command.check(self._shot_seconds + self._duration(circuit))
         job = self.backend.run(circuit, **(self._run_options | {"shots": command.shots} | memory))
         result = _awaited(job, command)
@@ -137,16 +137,27 @@ class BackendDevice(provider.Device):
             random.shuffle(shots)
         return provider.Sampled(list(map(functools.cache(shot_reader(command.circuit)), shots)))
 
-    def _native(self, listing: Json, name: str) -> QuantumCircuit:
+    def _native(self, listing: Json, name: str, in_place: bool = False) -> QuantumCircuit:
+        """Nothing is optimised: gates that cancel may be the experiment, and like circuits must get like noise."""
         circuit = circuit_of(listing, name)
         found: dict[str, Any] = {}
         GatesInBasis(target=self.backend.target)(circuit, found)
         if found["all_gates_in_basis"]:
             return circuit
         circuit = circuit_of(listing | {"instructions": fenced(listing["instructions"])}, name)
-        if listing["physical"] and self.backend.coupling_map:
-            return transpile(circuit, self.backend, initial_layout=range(circuit.num_qubits), optimization_level=0)
-        return transpile(circuit, self.backend, optimization_level=1)
+        translated = functools.partial(transpile, circuit, self.backend, optimization_level=0)
+        if not self.backend.coupling_map:
+            return translated()
+        if not (listing["physical"] or in_place):
+            placing = generate_preset_pass_manager(1, self.backend)
+            placing.init, placing.optimization = generate_preset_pass_manager(0, self.backend).init, None
+            return placing.run(circuit)
+        try:
+            return translated(initial_layout=range(circuit.num_qubits), routing_method="none" if in_place else None)
+        except TranspilerError as error:
+            if not in_place:
+                raise
+            raise QiskitError(f"mitigation needs qubits that stay; transpile for this device ({error})") from error
 
     def _duration(self, circuit: QuantumCircuit) -> float:
         try:
@@ -209,7 +220,6 @@ def main() -> None:
     parser.add_argument("devices", nargs="+", type=_load, metavar="NAME=MODULE:BACKEND", help="a backend, or its maker")
     parser.add_argument("--cluster", default="reprise.toml", help="the cluster's configuration file")
     given = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that running jobs are cancelled
     try:
         provider.serve([BackendDevice(*each) for each in given.devices], given.node, given.cluster)
     except (RepriseError, TypeError) as error:

@@ -2,6 +2,7 @@
 
 import json
 from copy import deepcopy
+from dataclasses import replace
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm3
@@ -15,6 +16,13 @@ from .needs import needs_of
 from .openqasm import dumps
 
 _METADATA_BYTES = 64 << 10
+
+IN_PLACE_MARK = "\n// Keep each qubit in its place.\n"
+"""Asks a device to fail a circuit rather than route it."""
+
+
+def in_place(command: Command) -> Command:
+    return replace(command, program=str(command.program).replace("\n", IN_PLACE_MARK, 1))
 
 
 def command_of(circuit: QuantumCircuit, has_slots: bool = False) -> Command:

@@ -7,9 +7,19 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import CircuitInstruction
 
 from .errors import CannotRun
+from .target import GATES
 
 # As many as a circuit may have operations.
 _MAX_GATES = 500_000
+# A device that has one of these gates would make its inverse of several, with more noise than a fold stands for.
+# So it is inverted by gates before and after it, on its first qubit and perhaps its second.
+_INVERTED_BETWEEN = {
+    "iswap": (["z"], ["z"]),
+    "dcx": (["h", "h"], ["h", "h"]),
+    "cs": (["x"], ["x", "sdg"]),
+    "csdg": (["x"], ["x", "s"]),
+    "csx": (["x"], ["x", "sxdg"]),
+}
 
 
 def is_entangling(each: CircuitInstruction) -> bool:
@@ -40,7 +50,7 @@ def _definition(each: CircuitInstruction) -> Iterator[CircuitInstruction]:
 
 
 def folded(
-    circuit: QuantumCircuit, factor: float, amplifier: str, random: np.random.Generator
+    circuit: QuantumCircuit, factor: float, amplifier: str, random: np.random.Generator, native: bool = True
 ) -> tuple[QuantumCircuit, float]:
     """Also returns the factor that it has reached, which is the nearest that whole folds allow."""
     instructions = list(written_out(circuit.data))
@@ -58,7 +68,18 @@ def folded(
     for n, each in enumerate(instructions):
         longer._append(each)
         if is_entangling(each) and (times := of_all + (n in once_more)):
-            for gate in [each.operation.inverse(), each.operation] * times:
+            for steps in [_inverse(each, native), [each]] * times:
                 longer.barrier(each.qubits)  # A provider's compiler would cancel the pair.
-                longer._append(CircuitInstruction(gate, each.qubits))
+                for step in steps:
+                    longer._append(step)
     return longer, 1 + 2 * folds / len(gates)
+
+
+def _inverse(gate: CircuitInstruction, native: bool) -> list[CircuitInstruction]:
+    if not native or gate.name not in _INVERTED_BETWEEN:
+        return [CircuitInstruction(gate.operation.inverse(), gate.qubits)]
+    before, after = (
+        [CircuitInstruction(GATES[name], [qubit]) for name, qubit in zip(names, gate.qubits, strict=False)]
+        for names in _INVERTED_BETWEEN[gate.name]
+    )
+    return [*before, gate, *after]

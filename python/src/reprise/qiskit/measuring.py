@@ -20,9 +20,11 @@ from qiskit.primitives import BindingsArray
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import Pauli, PauliList, SparseObservable, SparsePauliOp
 
+from .._script import host
 from .._wire import Json
 from ..session import MAX_SHOTS, Command
 from .errors import CannotRun
+from .export import in_place
 from .folding import folded, is_entangling, written_out
 from .options import EstimatorOptions, Mitigation, switched
 from .sweeps import Points, check_size, numbers_in
@@ -34,6 +36,8 @@ _MAX_PROJECTORS = 10
 _REGISTER = "reprise_estimate_5f1c9e"
 # As at IBM.
 _USUAL_TWIRLS, _LEAST_TWIRL_SHOTS = 32, 64
+# Fewer are too often alike. They then leave readout lopsided, and their spread does not show it.
+_LEAST_TWIRLS = 16
 
 
 class _Group(NamedTuple):
@@ -64,6 +68,8 @@ class Planner:
         self._is_plain = not (self.mitigates or self._twirls)
         # In a script, drawing a seed shifts the script's later ones, and a plain run uses none.
         self._random = np.random.default_rng(0 if self._is_plain else options.seed_estimator)
+        self._as_recorded = host.FORMAT in (1, 2)
+        """A script of an earlier release must make the requests that are in its record."""
         self._numbers = self._most_shots = 0
         self.measured: dict[bool, tuple[QuantumCircuit, set[int]]] = {}
         """For circuits on physical qubits, and for the others: the widest, emptied, and all qubits that are read."""
@@ -120,9 +126,8 @@ class Planner:
             raise CannotRun(f"shots is {shots} in pub {n}; give a whole number from 1 to {MAX_SHOTS:,}")
         if not self._twirls:
             return precision, 1, shots
-        each = each or math.ceil(
-            shots / twirls if twirls else max(min(shots, _LEAST_TWIRL_SHOTS), shots / _USUAL_TWIRLS)
-        )
+        least = min(shots if self._as_recorded else shots / _LEAST_TWIRLS, _LEAST_TWIRL_SHOTS)
+        each = each or math.ceil(shots / twirls if twirls else max(least, shots / _USUAL_TWIRLS))
         twirls = twirls or math.ceil(shots / each)
         if twirls * each < shots:
             raise CannotRun(f"pub {n} needs {shots} shots, but twirling allows {twirls} times {each}; leave one 'auto'")
@@ -132,7 +137,8 @@ class Planner:
         if not self.mitigation.zne_mitigation:
             return [circuit], [1.0]
         amplifier = self._options.resilience.zne.amplifier
-        made = [folded(circuit, factor, amplifier, self._random) for factor in self.mitigation.noise_factors]
+        factors, native = self.mitigation.noise_factors, not self._as_recorded
+        made = [folded(circuit, factor, amplifier, self._random, native) for factor in factors]
         reached = [factor for _, factor in made]
         if len(set(reached)) < len(reached):
             problem = f"circuit {circuit.name!r} has so few gates to fold that the noise_factors come to {reached}"
@@ -148,7 +154,8 @@ class Planner:
         commands = list(points.commands(group.points, group.places, basis, measured, twirl, **label))
         self._numbers += numbers_in(commands)
         check_size(self._numbers)
-        return commands
+        # Routing would measure other qubits than are calibrated, and add gates that are not folded.
+        return list(map(in_place, commands)) if self.mitigates and not self._as_recorded else commands
 
     def _note_measured(self, circuit: QuantumCircuit, qubits: list[int]) -> None:
         physical = circuit.layout is not None

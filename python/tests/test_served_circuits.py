@@ -1,0 +1,79 @@
+"""What a served backend really runs of an estimator's circuits."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, transpile
+from qiskit.exceptions import QiskitError
+from qiskit.primitives.containers.estimator_pub import EstimatorPub
+from qiskit.providers.fake_provider import GenericBackendV2
+from qiskit.quantum_info import Operator
+from qiskit.transpiler import InstructionProperties, Target
+
+from reprise._script import host
+from reprise.qiskit.agent import BackendDevice
+from reprise.qiskit.export import IN_PLACE_MARK
+from reprise.qiskit.folding import folded
+from reprise.qiskit.measuring import Planner
+from reprise.qiskit.target import GATES
+
+
+def line():
+    return GenericBackendV2(3, coupling_map=[[0, 1], [1, 2]], seed=1)
+
+
+def listing(*pairs, physical=True):
+    gates = [{"name": "h", "qubits": [0]}] + [{"name": "cx", "qubits": pair} for pair in pairs]
+    return {"qubits": 3, "bits": 0, "physical": physical, "instructions": gates}
+
+
+@pytest.mark.parametrize("level", [0, 1, 2])
+def test_mitigated_circuits_ask_to_stay_in_place(level):
+    _, commands = Planner({"resilience_level": level}).plan(0, EstimatorPub.coerce((QuantumCircuit(1), "X")))
+    assert {IN_PLACE_MARK in each.program for each in commands} == {level > 0}
+
+
+def test_a_circuit_that_must_stay_in_place_is_not_routed():
+    device = BackendDevice("line", line())
+    assert device._native(listing([1, 0], [2, 1]), "near", in_place=True).layout.final_index_layout() == [0, 1, 2]
+    assert device._native(listing([0, 2]), "far").count_ops()["cx"] == 4
+    with pytest.raises(QiskitError, match="transpile for this device"):
+        device._native(listing([0, 2]), "far", in_place=True)
+
+
+@pytest.mark.parametrize("physical", [False, True])
+@pytest.mark.parametrize("coupled", [False, True])
+def test_gates_that_cancel_are_kept(physical, coupled):
+    backend = line()
+    if not coupled:
+        backend._target, backend._coupling_map = Target.from_configuration(["rz", "sx", "cx"], 3), None
+    ran = BackendDevice("any", backend)._native(listing(*[[0, 1]] * 5, physical=physical), "echo")
+    assert (ran.name, ran.count_ops()["cx"], "h" in ran.count_ops()) == ("echo", 5, False)
+
+
+@pytest.mark.parametrize("name", [name for name, gate in GATES.items() if gate.num_qubits == 2])
+def test_a_fold_has_as_many_native_gates_as_its_factor(name):
+    circuit = QuantumCircuit(2)
+    circuit.append(GATES[name].base_class(*[0.3, 0.5, 0.7, 1.1][: len(GATES[name].params)]), [1, 0])
+    longer, _ = folded(circuit, 3, "gate_folding", np.random.default_rng(0))
+    assert Operator(longer).equiv(Operator(circuit))
+    assert transpile(longer, basis_gates=["rz", "sx", "x", name], optimization_level=0).count_ops()[name] == 3
+
+
+@pytest.mark.parametrize("shots", [20, 100, 500])
+def test_few_shots_still_get_many_twirls(shots):
+    planner = Planner({"resilience_level": 1, "default_shots": shots})
+    assert planner.plan(0, EstimatorPub.coerce((QuantumCircuit(1), "Z")))[0]["twirls"] >= 10
+
+
+def test_each_check_gives_the_backends_present_calibration():
+    device = BackendDevice("line", line())
+    assert device.check().target is device.check().target
+    device.backend.target.update_instruction_properties("measure", (0,), InstructionProperties(1e-6, 0.4))
+    assert ["measure", (0,), 1e-6, 0.4] in device.check().settings["gates"]
+
+
+def test_a_script_of_an_earlier_release_plans_as_it_did(monkeypatch):
+    monkeypatch.setattr(host, "FORMAT", 2)
+    planner = Planner({"resilience_level": 1, "default_shots": 100})
+    plan, (command,) = planner.plan(0, EstimatorPub.coerce((QuantumCircuit(1), "Z")))
+    assert plan["twirls"] == 2 and IN_PLACE_MARK not in command.program

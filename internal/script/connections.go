@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,6 +102,8 @@ func (s *connections) receive(ctx context.Context, asked *request) (received, er
 	var jobs []uint64
 	if err := json.Unmarshal(asked.Body, &jobs); err != nil {
 		return received{}, err
+	} else if len(jobs) == 0 && asked.Name != "" {
+		return received{}, connect.NewError(connect.CodeInvalidArgument, errors.New("a wait for an answer must name the job that was asked"))
 	}
 	patience, cancel := asked.within(ctx, 0)
 	defer cancel()

@@ -35,8 +35,9 @@ type Options struct {
 	Note func(text string)
 	// Progress, if set, starts a bar for bytes that are being "saved" or "unpacked".
 	Progress func(done string) (report func(done, total uint64), end func())
-	// Sandbox is as in process.Script.
+	// Sandbox and Secrets are as in process.Script.
 	Sandbox bool
+	Secrets []string
 	Hosted  Hosted
 }
 
@@ -156,7 +157,7 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 	defer h.stop(nil)
 	defer func() { h.finishLines(err == nil) }()
 	ending, err := python.Run(ctx, process.Script{
-		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox,
+		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox, Secrets: h.options.Secrets,
 		Setting: h.setting(), Isolation: h.options.Hosted.isolation(), MemoryMiB: h.options.Hosted.MemoryMiB, Cores: h.options.Hosted.Cores,
 	}, h)
 	switch {

@@ -1,6 +1,7 @@
 """What the command and Python tell about a script's job."""
 
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -176,6 +177,34 @@ def test_only_a_rerun_runs_a_script_and_anothers_cannot_write_outside_its_folder
         assert not outside.exists()
         assert cli(*offline, PATH="").stdout == "did\n" * 4
         assert cli(*offline, "--no-sandbox", REPRISE_CONFIG="").stdout == cli("rerun", job.id).stdout == "did\n" * 4
+
+
+PRIES = """
+import os, sys
+print([os.path.exists(path) for path in sys.argv[1:3]], os.environ.get("SECRET"))
+try:
+    print("token" in open(sys.argv[3]).read())
+except OSError:
+    print(False)
+"""
+
+
+def test_anothers_script_sees_nothing_of_yours_even_if_you_act_for_its_owner(cluster, cli, tmp_path):
+    (tmp_path / "pries.py").write_text(PRIES)
+    os.mkfifo(tmp_path / "pipe")
+    (modules := tmp_path / "modules").mkdir()
+    (token := modules / "client.json").write_text(cluster.config_path.read_text())
+    cli("token", "create", "stranger", "--out=stranger.json")
+    yours = tmp_path / "pipe", tmp_path / "stranger.json", token
+    job = last_json(cli("run", "pries.py", "--json", "--", *yours, REPRISE_CONFIG="stranger.json"))["job"]
+    environment = {"SECRET": "kept", "PYTHONPATH": str(modules), "REPRISE_CONFIG": str(token)}
+
+    def rerun(*flags):
+        return cli("rerun", job, *flags, status=1, **environment)
+
+    assert rerun("--no-sandbox").stdout == "[True, True] kept\nTrue\n"
+    assert rerun().stdout == rerun("--as=stranger").stdout == "[False, False] None\nFalse\n"
+    assert "--no-sandbox" in rerun("--as=stranger", "--continue").stderr
 
 
 @pytest.mark.parametrize("name", ["format1", "format2"])

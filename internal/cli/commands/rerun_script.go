@@ -37,7 +37,8 @@ func (o *scriptOptions) addScriptFlags(command *cobra.Command) {
 }
 
 func (o *rerunOptions) scriptOfJob(ctx context.Context, r remote, job *reprisev1.Job) error {
-	me, err := client.Call(ctx, r.api, client.API.WhoAmI, new(reprisev1.WhoAmIRequest))
+	// The rights at stake are those of the token's holder, whoever it acts for.
+	me, err := client.Call(ctx, r.api.As(""), client.API.WhoAmI, new(reprisev1.WhoAmIRequest))
 	if err != nil {
 		return err
 	}
@@ -106,6 +107,10 @@ func (o *rerunOptions) rerunScript(out *printer, recorded *record.Record, foreig
 	change.Stdout, change.Stderr, change.Note = stdout, stderr, func(text string) { out.note("%s", format.Text(text)) }
 	change.Progress = out.bar
 	if change.Sandbox = foreign && !o.trusted; change.Sandbox {
+		change.Secrets = []string{defaultClusterDir, client.UserConfigPath()}
+		if path := clientConfigPath(out.command.Flag("config").Value.String()); path != "" {
+			change.Secrets = append(change.Secrets, path)
+		}
 		change.Stdout, change.Stderr = tame(stdout, stdout.Writer), tame(stderr, stderr)
 	}
 	outcome, err := script.Rerun(out.command.Context(), recorded, change)

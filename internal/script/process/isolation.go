@@ -26,27 +26,27 @@ var system = []string{
 	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/fonts", "/etc/passwd", "/etc/group",
 }
 
-// CheckSandbox returns ErrNoSandbox unless this machine can confine a script, with those further options.
-func CheckSandbox(ctx context.Context, options ...string) error {
-	if said, err := exec.CommandContext(ctx, "bwrap", slices.Concat(confined, options, []string{"true"})...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%w (%s)", ErrNoSandbox, strings.TrimSpace(fmt.Sprintf("%v %s", err, said)))
-	}
-	return nil
-}
-
-// noMounts keeps a script from mounting scratch space of its own, which nothing would count.
-var noMounts = []string{"--unshare-user", "--disable-userns"}
-
-// PrepareIsolation is CheckSandbox for an Isolation. It also keeps from scripts the open files that this process has inherited.
-func PrepareIsolation(ctx context.Context) error {
-	open, err := os.ReadDir("/proc/self/fd")
+// prepareSandbox returns ErrNoSandbox unless this machine can confine a script, with those further options.
+// It also keeps from scripts the open files that this process has inherited.
+func prepareSandbox(ctx context.Context, options ...string) error {
+	open, listErr := os.ReadDir("/proc/self/fd")
 	for _, entry := range open {
 		if fd, _ := strconv.Atoi(entry.Name()); fd > syscall.Stderr {
 			syscall.CloseOnExec(fd)
 		}
 	}
-	return cmp.Or(CheckSandbox(ctx, noMounts...), err)
+	trial := slices.Concat([]string{"--ro-bind", "/", "/"}, apart, options, []string{"--remount-ro", "/proc", "true"})
+	if said, err := exec.CommandContext(ctx, "bwrap", trial...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w (%s)", ErrNoSandbox, strings.TrimSpace(fmt.Sprintf("%v %s", err, said)))
+	}
+	return listErr
 }
+
+// noMounts keeps a script from mounting scratch space of its own, which nothing would count.
+var noMounts = []string{"--unshare-user", "--disable-userns"}
+
+// PrepareIsolation returns ErrNoSandbox unless this machine can give a script an Isolation.
+func PrepareIsolation(ctx context.Context) error { return prepareSandbox(ctx, noMounts...) }
 
 // scratch lists the folders in which an isolated script can write. They lie in memory, so it cannot fill a node's disk.
 func (s *Script) scratch() []string {
@@ -58,26 +58,35 @@ func (s *Script) scratch() []string {
 
 // prefix returns what to put before a script's command.
 func (i *Isolation) prefix(p *Python, s *Script, sockets string) []string {
-	var mounts [][]string
-	closed := []string{"--remount-ro", "/proc", "--remount-ro", "/dev", "--remount-ro", "/"}
-	for _, shown := range slices.Concat(system, i.Shown, []string{p.library, sockets}) {
-		mounts = append(mounts, []string{"--ro-bind-try", shown, shown})
-		for _, hidden := range i.Hidden {
-			_, missing := os.Stat(hidden)
-			if below, err := filepath.Rel(resolved(shown), resolved(hidden)); missing == nil && err == nil && filepath.IsLocal(below) {
-				mounts = append(mounts, []string{"--tmpfs", filepath.Join(shown, below)})
-				closed = append(closed, "--remount-ro", filepath.Join(shown, below))
-			}
-		}
-	}
+	mounts := [][]string{{"--ro-bind", s.Dir, "/submitted"}, {"--ro-bind", sockets, sockets}}
 	for _, folder := range s.scratch() {
 		mounts = append(mounts, []string{"--size", fmt.Sprint(s.MemoryMiB << 20), "--tmpfs", folder})
 	}
+	return slices.Concat(i.view(p, mounts), noMounts, []string{"--", "/bin/sh", "-c", `/bin/cp -R /submitted/. "$0" && cd "$0" && exec "$@"`, s.Dir})
+}
+
+// view begins a command of bubblewrap under which a script sees only the system's programs, its Python and those mounts.
+func (i *Isolation) view(p *Python, own [][]string) []string {
+	var mounts [][]string
+	closed := []string{"--remount-ro", "/proc", "--remount-ro", "/dev", "--remount-ro", "/"}
+	for _, shown := range slices.Concat(system, i.Shown, []string{p.library}) {
+		mounts = append(mounts, []string{"--ro-bind-try", shown, shown})
+		for _, hidden := range i.Hidden {
+			found, missing := os.Stat(hidden)
+			switch below, err := filepath.Rel(resolved(shown), resolved(hidden)); {
+			case missing != nil || err != nil || !filepath.IsLocal(below):
+			case found.IsDir():
+				mounts = append(mounts, []string{"--tmpfs", filepath.Join(shown, below)})
+				closed = append(closed, "--remount-ro", filepath.Join(shown, below))
+			default:
+				mounts = append(mounts, []string{"--ro-bind", os.DevNull, filepath.Join(shown, below)})
+			}
+		}
+	}
 	// A folder is mounted before those in it.
+	mounts = append(mounts, own...)
 	slices.SortStableFunc(mounts, func(a, b []string) int { return cmp.Compare(len(a[len(a)-1]), len(b[len(b)-1])) })
-	return slices.Concat(
-		[]string{"bwrap", "--dev", "/dev", "--proc", "/proc", "--ro-bind", s.Dir, "/submitted"}, apart, noMounts, slices.Concat(mounts...), closed,
-		[]string{"--", "/bin/sh", "-c", `/bin/cp -R /submitted/. "$0" && cd "$0" && exec "$@"`, s.Dir})
+	return slices.Concat([]string{"bwrap"}, apart, slices.Concat(mounts...), closed)
 }
 
 func resolved(path string) string {

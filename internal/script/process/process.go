@@ -25,9 +25,11 @@ type Script struct {
 	Threads int
 	// Setting reaches the script's client as JSON.
 	Setting any
-	// Sandbox takes away the network, and lets the script write only in Dir. The error is ErrNoSandbox if that cannot be done.
+	// Sandbox takes away the network and the user's files, and lets the script write only in Dir. The error is ErrNoSandbox if that cannot be done.
 	Sandbox bool
-	// Isolation, if set, is a stricter sandbox.
+	// Secrets are files and folders that Sandbox hides even among those of Python.
+	Secrets []string
+	// Isolation, if set, is the sandbox of a runner.
 	Isolation *Isolation
 	// MemoryMiB, unless it is 0, bounds its processes, scratch files and open requests together, and no process outlives it. Past that, the error is Exceeded.
 	MemoryMiB int64
@@ -78,7 +80,9 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 		return Ending{}, err
 	}
 	defer output.close()
-	requests, err := listen(ctx, output, host)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	requests, err := listen(ctx, output, guardedHost{host, fail})
 	if err != nil {
 		return Ending{}, err
 	}
@@ -95,16 +99,17 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 	defer group.end()
 
 	words := append([]string{p.executable, filepath.Join(p.library, launcherName), script.Path}, script.Args...)
-	from := script.Dir
+	from, environment := script.Dir, []string(nil)
 	if script.Sandbox {
-		prefix, err := sandbox(ctx, script.Dir, requests.folder)
-		if err != nil {
+		var prefix []string
+		if prefix, environment, err = p.sandbox(ctx, &script, requests.folder); err != nil {
 			return Ending{}, err
 		}
 		// Under a relative LD_LIBRARY_PATH, the sandbox's own program would load libraries from the script's folder.
 		words, from = append(prefix, words...), "/"
 	} else if script.Isolation != nil {
 		words, from = append(script.Isolation.prefix(p, &script, requests.folder), words...), "/"
+		environment = script.Isolation.environment(p)
 	}
 	command := exec.CommandContext(ctx, words[0], words[1:]...)
 	command.Dir, command.Stdout, command.Stderr = from, output.pipes[0].writer, output.pipes[1].writer
@@ -113,9 +118,7 @@ func (p *Python) Run(ctx context.Context, script Script, host Host) (Ending, err
 	if err != nil {
 		return Ending{}, err
 	}
-	if script.Isolation != nil {
-		command.Env = script.Isolation.environment(p)
-	}
+	command.Env = environment
 	command.Env = append(command.Environ(), settings...)
 	return script.supervise(ctx, command, requests)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -33,6 +34,21 @@ type requests struct {
 	tasks    sync.WaitGroup
 	// bytes is what the script's connections and open requests hold of this process's memory.
 	bytes atomic.Int64
+}
+
+// guardedHost fails a script whose request makes the host panic, since a runner has others' scripts too.
+type guardedHost struct {
+	Host
+	fail context.CancelCauseFunc
+}
+
+func (g guardedHost) Answer(ctx context.Context, request []byte, file *os.File) []byte {
+	defer func() {
+		if cause := recover(); cause != nil {
+			g.fail(Exceeded(fmt.Sprintf("the script made a request that its host could not answer: %v", cause)))
+		}
+	}()
+	return g.Host.Answer(ctx, request, file)
 }
 
 func listen(ctx context.Context, output *output, host Host) (r *requests, err error) {

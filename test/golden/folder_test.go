@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -24,6 +25,7 @@ import (
 // stoppedCluster is a cluster's folder, and what testdata/recorder/folder had its commands say.
 type stoppedCluster struct {
 	dir     string
+	From    model.Epoch `json:"from_epoch"`
 	Through model.Epoch `json:"through_epoch"`
 	Hash    string
 	Jobs    []struct {
@@ -64,7 +66,7 @@ func TestAStoppedClustersFolder(t *testing.T) {
 func (c *stoppedCluster) wantHistory(t *testing.T, node string) {
 	f := &fixture{manifest: manifest{Through: c.Through, Hash: c.Hash}}
 	f.start(t, node, filepath.Join(node, "history"))
-	f.wantHash(t, f.source, replay.Options{}, f.end())
+	f.wantHash(t, f.source, replay.Options{From: c.From}, f.end())
 	for _, saved := range c.Jobs {
 		answer, err := f.source.Catalog(t.Context(), &journalpb.Query{Kind: &journalpb.Query_Job{Job: saved.ID}}, c.Through)
 		if err != nil || len(answer.Jobs) != 1 || answer.Jobs[0].Owner != saved.Owner || answer.Jobs[0].Spec.Name != saved.Spec.Name {
@@ -77,6 +79,9 @@ func (c *stoppedCluster) wantEvidence(t *testing.T) {
 	key, err := base64.StdEncoding.AppendDecode(nil, c.read(t, "cluster.pub"))
 	must(t, err)
 	for _, job := range c.Jobs {
+		if c.From != 0 && !slices.Contains([]uint64{1, 2, 6, 7, 8, 12, 13}, job.ID) {
+			continue // The recorder exports only those once there is a horizon.
+		}
 		file := c.read(t, fmt.Sprintf("evidence/%d.evidence", job.ID))
 		verdict, err := evidence.Verify(t.Context(), bytes.NewReader(file), int64(len(file)), key, nil)
 		if err != nil || verdict.Divergence != nil || verdict.EpochsVerified == 0 || verdict.Job.Id != job.ID {
@@ -99,7 +104,11 @@ func (c *stoppedCluster) wantRestored(t *testing.T) {
 		t.Errorf("the restore puts semantics %d in force: %v", topology.GetSemantics(), err)
 	}
 	f := &fixture{manifest: manifest{Through: c.Through}}
-	f.start(t, filepath.Join(c.dir, "data", node.String()), t.TempDir())
+	old, derived := filepath.Join(c.dir, "data", node.String()), t.TempDir()
+	if c.From != 0 { // A log that a horizon has cut cannot be indexed again by itself.
+		derived = filepath.Join(old, "history")
+	}
+	f.start(t, old, derived)
 	if hashes, err := f.source.Hashes(t.Context(), end.Epoch, end.Epoch); err != nil || end.Epoch == 0 || hashes[0] != end.Hash {
 		t.Errorf("the restored history ends with %+v, and the log has %x there: %v", end, hashes, err)
 	}

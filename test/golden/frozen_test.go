@@ -28,10 +28,10 @@ var frozen = map[string]string{
 	"corpus/semantics3.tar.zst":  "6d93eb4b536ab163be12a23dc04dc32297ed91b4b754dc2e767436bd070d5423",
 	"folders/semantics3.tar.zst": "50d45ddc425663e648491be40a8892f182e3edcef2a61139032ae09dbf8a19af",
 	// 6b0dee3a
-	"semantics4.json":            "e1071fb514f65d1eacd39c168de23da54d93f3210be70f91670d7846cf5e4c32",
-	"semantics4.tar.zst":         "1e00136c58aa1b7a6363d35f4a8b87f3640755b1f220e8192b12d3e7462345c9",
+	"semantics4.json":            "7231457cb6c0d62b5c55e833c5cd2967f2a7553ba2bd9c91dbe6974d6670f28a",
+	"semantics4.tar.zst":         "078dd3600e6ebf7f80eb19ff1c32d0f8ea24b93632b1f1cd0c76eb4a8281ff33",
 	"corpus/semantics4.tar.zst":  "9d42c59f426625823d7d7431f2910975c6465d928c2b22abe922ad47439d5ee5",
-	"folders/semantics4.tar.zst": "a0bb50dab0cac86b4e7bf511460f9998c73d1452c27be89ae8729681eec77368",
+	"folders/semantics4.tar.zst": "424af101449591b9f725e1b66f8a3c818887ea671199a146df8226c5d390cf83",
 }
 
 func TestTheFixturesOfReleasesNeverChange(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -19,7 +18,7 @@ const epochsPerOrder = 16
 type controller struct {
 	run     *gridRun
 	station *station
-	grid    *grid.Grid
+	grid    *PastGrid
 	matcher *matcher
 
 	queue []epochInputs
@@ -45,7 +44,7 @@ type stampedEpoch struct {
 	derived map[crossingKey][]byte
 }
 
-func newController(run *gridRun, g *grid.Grid) *controller {
+func newController(run *gridRun, g *PastGrid) *controller {
 	c := &controller{run: run, grid: g, requests: map[crossingKey]request{}}
 	c.matcher = newMatcher(c.supply)
 	c.station = run.scheduler.add(c.step)
@@ -141,6 +140,6 @@ func (c *controller) decide(e *epochInputs) decidedEpoch {
 		}
 		c.grid.Apply(in)
 	}
-	outcome := c.grid.Seal(e.seal)
+	outcome := c.grid.Seal(c.run.scheduler.ctx, e.seal)
 	return decidedEpoch{e.seal.Epoch, outcome.Decisions, outcome.Records}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/core/stored"
@@ -90,20 +89,12 @@ func stateBefore(ctx context.Context, src history.Source, lane model.LaneID, sha
 }
 
 func deriveGrid(ctx context.Context, src history.Source, state []byte, from, through model.Epoch, emit func(block) error) error {
-	g, err := grid.Load(state)
+	g, err := LoadPast(src, state)
 	if err != nil {
 		return err
 	}
-	return src.Lane(ctx, model.ControlLane, from, through, true, eachInput(func(in *model.Input, _ []byte) error {
-		if in.Kind != model.KindSeal {
-			g.Apply(in)
-			return checkCarried(in)
-		}
-		seal, err := in.Seal()
-		if err != nil {
-			return err
-		}
-		if records := g.Seal(seal).Records; len(records) > 0 {
+	return src.Lane(ctx, model.ControlLane, from, through, true, feedGrid(g.Apply, func(seal model.Seal) error {
+		if records := g.Seal(ctx, seal).Records; len(records) > 0 {
 			return emit(gridBlock(seal.Epoch, records))
 		}
 		return nil

@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/reprise-grid/reprise/internal/core/cell"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -130,7 +129,7 @@ func (r *gridRun) start(ctx context.Context) error {
 	}
 
 	var (
-		g        *grid.Grid
+		g        *PastGrid
 		setups   []*journalpb.ReplaySetup
 		outboxes [][]byte
 	)
@@ -171,7 +170,7 @@ func (r *gridRun) start(ctx context.Context) error {
 	return nil
 }
 
-func (r *gridRun) loadGrid(ctx context.Context) (*grid.Grid, error) {
+func (r *gridRun) loadGrid(ctx context.Context) (*PastGrid, error) {
 	checkpoint, err := r.reader.checkpoint(ctx, model.ControlLane, 0)
 	if err != nil {
 		return nil, err
@@ -179,7 +178,7 @@ func (r *gridRun) loadGrid(ctx context.Context) (*grid.Grid, error) {
 	if seam := r.stretch.opening; seam != nil {
 		seam.grid = sha256.Sum256(checkpoint.GetState())
 	}
-	return grid.Load(checkpoint.GetState())
+	return LoadPast(r.reader.src, checkpoint.GetState())
 }
 
 // assign gives each machine its shards.

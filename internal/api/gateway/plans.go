@@ -160,6 +160,9 @@ func (g *Gateway) RetryArray(ctx context.Context, r *connect.Request[reprisev1.R
 	spec := first.Spec
 	spec.Array.RetryOf, spec.Tags, spec.SharedWith, spec.ReadableBy = job.Id, job.Spec.Tags, job.Spec.SharedWith, job.Spec.ReadableBy
 	spec.Hold = job.Spec.Hold
+	if spec.Project, err = g.ifChargeable(ctx, job.Owner, spec.Project); err != nil {
+		return nil, err
+	}
 	again, err := g.submit(ctx, &reprisev1.SubmitRequest{
 		RequestId: r.Msg.RequestId, Filename: first.Program.GetFilename(), Source: first.Program.GetSource(), Spec: spec,
 		ItemsJson: "[" + strings.ReplaceAll(first.Plan.Items, "\n", ",") + "]",

@@ -72,7 +72,7 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	if j := g.newJob(g.nextJob(partCount(s.Spec)), s); s.Plan != nil {
 		g.openPlan(j, s)
 	} else {
-		g.launch(j, s)
+		g.launch(j, s, false)
 	}
 }
 
@@ -86,17 +86,19 @@ func (g *Grid) newJob(id model.JobID, s *journalpb.Submit) *job {
 	return j
 }
 
-func (g *Grid) turnAway(j *job, r *refusal) {
+func (g *Grid) turnAway(j *job, r *refusal, admitted bool) {
 	// What was refused for its size is not worth keeping.
-	if r.reason == reprisev1.Reason_REASON_LIMIT {
+	if r.reason == reprisev1.Reason_REASON_LIMIT && admitted {
+		j.info.Spec.ArgsJson = ""
+	} else if r.reason == reprisev1.Reason_REASON_LIMIT {
 		j.info.Spec = &reprisev1.JobSpec{Name: shorten(j.info.Spec.Name, maxName)}
 	}
 	j.info.Reason, j.info.Error = r.reason, r.text
 	g.conclude(j, reprisev1.JobState_JOB_STATE_REFUSED)
 }
 
-// launch starts a job's parts, or refuses it.
-func (g *Grid) launch(j *job, s *journalpb.Submit) {
+// launch starts a job's parts, or refuses it. admitted says that its plan has been.
+func (g *Grid) launch(j *job, s *journalpb.Submit, admitted bool) {
 	start := &journalpb.Start{
 		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics, Author: s.Author,
 	}
@@ -107,8 +109,8 @@ func (g *Grid) launch(j *job, s *journalpb.Submit) {
 		start.Loan = s.Loan
 	}
 	_, seenBefore := g.programs.Get(string(s.ProgramHash))
-	if r := g.admit(j, s, start); r != nil {
-		g.turnAway(j, r)
+	if r := g.admit(j, s, start, admitted); r != nil {
+		g.turnAway(j, r, admitted)
 		return
 	}
 	g.makeParts(j)
@@ -118,6 +120,7 @@ func (g *Grid) launch(j *job, s *journalpb.Submit) {
 	}
 	g.listServices(j)
 	g.enrol(j, s.Spec.Serves != "")
+	g.link(j)
 	g.setState(j, reprisev1.JobState_JOB_STATE_RUNNING, 0)
 	if g.widenScope(s.Loss, j, nil, false) {
 		j.loss = s.Loss
@@ -166,7 +169,7 @@ func (g *Grid) mayBeForgotten(s *journalpb.Submit) bool {
 }
 
 // admit checks a submission, and fills in the program and the links of its start.
-func (g *Grid) admit(j *job, s *journalpb.Submit, start *journalpb.Start) (r *refusal) {
+func (g *Grid) admit(j *job, s *journalpb.Submit, start *journalpb.Start, admitted bool) (r *refusal) {
 	if r = checkSpec(s); r != nil {
 		return r
 	}
@@ -184,7 +187,7 @@ func (g *Grid) admit(j *job, s *journalpb.Submit, start *journalpb.Start) (r *re
 			partCount(s.Spec), size, StartBudget)
 	case g.jobs.Len()-len(g.ended) > maxLiveJobs:
 		return refuse(reprisev1.Reason_REASON_LIMIT, "the grid is running its limit of %d jobs; submit again later", maxLiveJobs)
-	case !g.mayCharge(s.Owner, s.Spec.Project):
+	case !admitted && !g.mayCharge(s.Owner, s.Spec.Project):
 		return refuse(reprisev1.Reason_REASON_QUOTA,
 			"%s is not a member of project %q; ask an operator, or leave the project out", s.Owner, s.Spec.Project)
 	}

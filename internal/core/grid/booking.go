@@ -216,7 +216,7 @@ func (d *device) mostlyFree(from model.Time, loan spans.Span) bool {
 // candidates returns the devices that a request allows, in order of name. They may be down.
 func (g *Grid) candidates(book *journalpb.Book) []*device {
 	if book.Device != "" {
-		if d := g.device(book.Device); d != nil && d.has(book.Needs) {
+		if d := g.device(book.Device); d != nil && d.suits(book) {
 			return []*device{d}
 		}
 		return nil
@@ -224,7 +224,7 @@ func (g *Grid) candidates(book *journalpb.Book) []*device {
 	slices.Sort(book.Avoid)
 	return slices.DeleteFunc(slices.Clone(g.allDevices()), func(d *device) bool {
 		_, avoided := slices.BinarySearch(book.Avoid, d.name)
-		return avoided || d.retired || d.domain != book.Domain || !d.has(book.Needs)
+		return avoided || !d.suits(book)
 	})
 }
 

@@ -8,7 +8,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// freeTime is the time on a device that no window holds.
+// freeTime is the time on a device that no window holds. Nothing may read calendar or open before a Handover from now:
+// there, a grid that was loaded differs from the one that saved it.
 type freeTime struct {
 	// spare is what was forfeited because of a fault, and calendar all the rest.
 	calendar, spare spans.Set

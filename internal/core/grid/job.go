@@ -140,7 +140,7 @@ func (g *Grid) job(id model.JobID) *job {
 	return j
 }
 
-// enrol enters a live job in the indexes of services, callers and groups.
+// enrol enters a live job in the indexes of services and groups.
 func (g *Grid) enrol(j *job, serving bool) {
 	if j.serving = serving; serving {
 		if replaced := g.services[j.info.Spec.Serves]; replaced != nil {
@@ -148,11 +148,6 @@ func (g *Grid) enrol(j *job, serving bool) {
 			replaced.serving = false
 		}
 		g.services[j.info.Spec.Serves] = j
-	}
-	for _, id := range j.links {
-		if service := g.job(id); service != nil && service.live() {
-			service.callers.Load(j.id, j)
-		}
 	}
 	// A fault never escalates into a service, so a service is in no group.
 	if j.info.Spec.Serves == "" {
@@ -165,7 +160,16 @@ func (g *Grid) enrol(j *job, serving bool) {
 	}
 }
 
-// withdraw undoes enrol, and tells a service's callers that it is gone.
+// link enters a live job among the callers of its services.
+func (g *Grid) link(j *job) {
+	for _, id := range j.links {
+		if service := g.job(id); service != nil && service.live() {
+			service.callers.Load(j.id, j)
+		}
+	}
+}
+
+// withdraw undoes enrol and link, and tells a service's callers that it is gone.
 func (g *Grid) withdraw(j *job) {
 	if j.serving {
 		j.serving = false

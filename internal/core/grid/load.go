@@ -89,6 +89,9 @@ func (g *Grid) load(state *journalpb.GridState) error {
 			return fmt.Errorf("job entry %d: %w", i, err)
 		}
 	}
+	for _, j := range g.jobs.Scan { // Only now, since a job that waited may have a lower id than its service.
+		g.link(j)
+	}
 	for _, saved := range state.Devices {
 		d := g.deviceByName[saved.Name]
 		g.shareBills(d)
@@ -194,7 +197,6 @@ func (g *Grid) loadSpentRequests(packed []byte) error {
 	return nil
 }
 
-// loadJob takes jobs in order of id, so a service comes before its callers.
 func (g *Grid) loadJob(saved *journalpb.GridJob, devices []*device) error {
 	info := new(reprisev1.Job)
 	if err := proto.Unmarshal(saved.Info, info); err != nil {

@@ -88,7 +88,7 @@ func (g *Grid) startPlanned() {
 
 // startNext returns the bytes of the start that it has made, or 0 if the plan must wait.
 func (g *Grid) startNext(p *plan) int {
-	if p.job.plan == nil || p.next() == 0 || model.Time(p.Paced) >= g.now() {
+	if p.job.plan == nil || p.next() == 0 || model.Time(p.Paced) >= g.now() || p.spec().Schedule != nil && g.clockInDoubt() {
 		return 0
 	}
 	id := p.next()
@@ -111,7 +111,7 @@ func (g *Grid) startNext(p *plan) int {
 		g.dropPlan(p)
 		j.made = g.Epoch() // A save that is under way has it as it was, without parts.
 		j.info.Spec, j.info.ArgsOmitted, j.info.Unstarted, j.info.StartEpoch = s.Spec, false, false, uint64(g.Epoch())
-		g.launch(j, s)
+		g.launch(j, s, g.Rules().TrustsPlans())
 		g.exposeHeir(j)
 	} else {
 		g.startMember(p, id, s)
@@ -156,7 +156,7 @@ func (g *Grid) startMember(p *plan, id model.JobID, s *journalpb.Submit) {
 	default:
 		j.info.Index, p.Again = uint64(p.itemOf(id)), p.Again[1:]
 	}
-	g.launch(j, s)
+	g.launch(j, s, g.Rules().TrustsPlans())
 	if g.Rules().CoversMembers() {
 		g.exposeMember(j)
 	} else {

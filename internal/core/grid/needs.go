@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // Meets reports whether a device, as the grid lists it, meets a request's needs, which may be nil.
@@ -18,6 +19,11 @@ func Meets(d *reprisev1.Device, needs *reprisev1.Needs) bool {
 	return d.Domain != reprisev1.Domain_DOMAIN_QUANTUM || d.Size >= needs.GetQubits() && !slices.ContainsFunc(needs.GetGates(), lacks)
 }
 
-func (d *device) has(needs *reprisev1.Needs) bool {
-	return needs == nil || Meets(&reprisev1.Device{Name: d.name, Domain: d.domain, Size: d.size, Gates: d.gates}, needs)
+// suits is the test that a device must pass to be given to a booking. It leaves out the list to avoid, to which a cell adds the devices that are down.
+func (d *device) suits(book *journalpb.Book) bool {
+	return d.isAskedBy(book) && (book.Needs == nil || Meets(&reprisev1.Device{Name: d.name, Domain: d.domain, Size: d.size, Gates: d.gates}, book.Needs))
+}
+
+func (d *device) isAskedBy(book *journalpb.Book) bool {
+	return !d.retired && (book.Device == d.name || book.Device == "" && book.Domain == d.domain)
 }

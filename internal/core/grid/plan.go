@@ -87,7 +87,7 @@ func (g *Grid) openPlan(j *job, s *journalpb.Submit) {
 	}
 	j.info.Unstarted, j.info.FilesOf = true, s.Plan.FilesOf
 	if r := g.admitPlan(p, s); r != nil {
-		g.turnAway(j, r)
+		g.turnAway(j, r, false)
 		return
 	}
 	g.enterPlan(p)
@@ -110,7 +110,7 @@ func (g *Grid) admitPlan(p *plan, s *journalpb.Submit) *refusal {
 	}
 	g.lastJob += model.JobID(len(p.items)) * model.JobID(1+s.Spec.Array.GetRetries())
 	start := new(journalpb.Start)
-	if r := g.admit(p.job, s, start); r != nil {
+	if r := g.admit(p.job, s, start, false); r != nil {
 		return r
 	}
 	if r := g.resolveAfter(p); r != nil {

@@ -76,7 +76,7 @@ func (g *Grid) reopen(p *part, id uint64) *reservation {
 // searchAround is search for a booking that has the first call on what is left of an old window.
 func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1.Reason {
 	d, rest, length := old.device, old.After(g.soonest(r, old.device)), model.Time(book.Duration)
-	allowed := !d.retired && (book.Device == d.name || book.Device == "" && book.Domain == d.domain)
+	allowed := d.suits(book) || !g.Rules().ResumesWithinNeeds() && d.isAskedBy(book)
 	takeRest := func() reprisev1.Reason {
 		r.device, r.Span = d, rest
 		return accepted

@@ -110,7 +110,11 @@ func (g *Grid) furtherWindow(r *reservation, book *journalpb.Book, d *device, fr
 }
 
 func (g *Grid) windowAfterGap(r *reservation, book *journalpb.Book, d *device, from, gap model.Time) (spans.Span, bool) {
-	window, found := d.earliestUpTo(r.part.job.id, g.source(r, d), max(from-gap, g.now()), gap+leastOf(book), gap+model.Time(book.Duration))
+	known := g.now()
+	if g.Rules().LoadsExactly() {
+		known += Handover
+	}
+	window, found := d.earliestUpTo(r.part.job.id, g.source(r, d), max(from-gap, known), gap+leastOf(book), gap+model.Time(book.Duration))
 	return window.After(window.Start + gap), found
 }
 

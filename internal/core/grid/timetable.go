@@ -26,9 +26,13 @@ const (
 	missedLost    = "a recovery or restore gave up that part of the journal"
 	missedRunning = "its last job was still running"
 	missedWaiting = "it was waiting for room, or for its files"
+	missedSkipped = "the clocks went forward, so it fell on another of its times"
 )
 
 func (g *Grid) second() int64 { return int64(g.now()) / int64(time.Second) }
+
+// clockInDoubt says that the true time may be far later than the seal's.
+func (g *Grid) clockInDoubt() bool { return g.seal.Doubted && g.Rules().SchedulesByTrueTime() }
 
 func (p *plan) grace() int64 {
 	return int64(cmp.Or(p.spec().Schedule.GraceSeconds, defaultGraceSeconds))
@@ -45,7 +49,7 @@ func (g *Grid) setNext(p *plan, next int64) {
 // keepSchedules gives each schedule whose time has come a job to start, or logs that it has missed that time.
 func (g *Grid) keepSchedules() {
 	now := g.second()
-	if now < g.plans.wake {
+	if now < g.plans.wake || g.clockInDoubt() {
 		return
 	}
 	g.plans.wake = study.Never
@@ -72,7 +76,7 @@ func (g *Grid) comeDue(p *plan, budget *int) {
 	now, due, last, passed := g.second(), p.Next, int64(0), uint64(0)
 	next := study.Next(p.Plan.Times, due)
 	for ; next <= now && *budget > 0; *budget-- {
-		last, due, next, passed = due, next, study.Next(p.Plan.Times, next), passed+1
+		last, due, next, passed = due, next, study.Next(p.Plan.Times, next), passed+1+g.merged(p, due)
 	}
 	outage := missedDown
 	if p.Next <= p.Recovered {
@@ -96,7 +100,18 @@ func (g *Grid) comeDue(p *plan, budget *int) {
 		p.Due, p.DueJob = due, uint64(id)
 		g.plans.ready.Set(p.job.id, p)
 	}
+	if merged := g.merged(p, due); merged > 0 {
+		g.miss(p, due, due, merged, missedSkipped)
+	}
 	g.setNext(p, next)
+}
+
+// merged returns how many further local times of a schedule fall on one of its seconds.
+func (g *Grid) merged(p *plan, due int64) uint64 {
+	if !g.Rules().SchedulesByTrueTime() {
+		return 0
+	}
+	return study.Merged(p.Plan.Times, due)
 }
 
 func (g *Grid) miss(p *plan, first, last int64, count uint64, why string) {

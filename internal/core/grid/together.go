@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -61,7 +60,7 @@ func (g *Grid) reserveTogether(in *input, p *part, books []*journalpb.Book) {
 	for reason == accepted && len(earlier) == 0 && slices.ContainsFunc(group, g.givesWay) {
 		reason = g.searchTogether(group, books)
 	}
-	if noOther := reason == reprisev1.Reason_REASON_TIME_TAKEN || reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE; noOther && g.retake(group, earlier, books[0]) {
+	if noOther := reason == reprisev1.Reason_REASON_TIME_TAKEN || reason == reprisev1.Reason_REASON_NO_SUCH_DEVICE; noOther && g.retake(group, earlier, books) {
 		reason = accepted
 	}
 	if reason == accepted && !g.affords(group[0], group[0].Length()*model.Time(len(group))) {
@@ -116,13 +115,18 @@ func (g *Grid) reopenTogether(p *part, books []*journalpb.Book) (earlier []*rese
 }
 
 // retake gives a joint booking for which no other devices are free all the windows that it had, and reports whether it could.
-func (g *Grid) retake(group, earlier []*reservation, book *journalpb.Book) bool {
-	wanted := spans.Span{Start: model.Time(book.At), End: model.Time(book.At + book.Duration)}
+func (g *Grid) retake(group, earlier []*reservation, books []*journalpb.Book) bool {
+	wanted := spanBetween(books[0].At, books[0].At+books[0].Duration)
 	gone := func(old *reservation) bool {
 		return old.Span != wanted || old.device.retired || old.Start < g.soonest(group[0], old.device)
 	}
 	if len(earlier) < len(group) || slices.ContainsFunc(earlier, gone) {
 		return false
+	}
+	for i, book := range books {
+		if g.Rules().ResumesWithinNeeds() && !earlier[i].device.suits(book) {
+			return false
+		}
 	}
 	for i, r := range group {
 		r.device, r.Span = earlier[i].device, wanted

@@ -14,6 +14,9 @@ func (g *Grid) adopt(before rules.Set) {
 	if g.Rules().ClosesProviders() && !before.ClosesProviders() {
 		g.beginClosures()
 	}
+	if g.Rules().LoadsExactly() && !before.LoadsExactly() {
+		g.remindElders()
+	}
 	if g.Rules().ListsServices() && !before.ListsServices() {
 		for _, j := range g.jobs.Values() {
 			if len(j.links) > 0 {

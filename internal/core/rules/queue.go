@@ -9,3 +9,6 @@ func (s Set) MovesUpSooner() bool { return s.Version() >= 4 }
 
 // MovesWithNotice says that no window moves so near that it could be over before its agent has heard.
 func (s Set) MovesWithNotice() bool { return s.Version() >= 4 }
+
+// ResumesWithinNeeds says that a booking takes the place of a lost window only on a device that meets its needs.
+func (s Set) ResumesWithinNeeds() bool { return s.Version() >= 5 }

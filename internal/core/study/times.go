@@ -52,6 +52,22 @@ func Next(t *journalpb.Times, after int64) int64 {
 	}
 }
 
+// Merged returns how many local times come at a second that Next has returned, besides the first. Only a jump of the clocks has any.
+func Merged(t *journalpb.Times, at int64) (further uint64) {
+	period, jumps := slices.BinarySearch(t.Changes, at)
+	if !jumps || t.Hours&everyHour == everyHour {
+		return 0
+	}
+	first := at + int64(t.Offsets[period])
+	last := min(at+int64(t.Offsets[period+1]), first+day)
+	for local := nextLocal(t, first); local < last; further++ {
+		if local = nextLocal(t, local+1); local > last {
+			break
+		}
+	}
+	return further
+}
+
 // nextLocal returns the first reading of a local clock that matches, from some reading on.
 func nextLocal(t *journalpb.Times, from int64) int64 {
 	for at := max(from, 0); at < from+longestWait; {

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 // Grid visits the outcome of each epoch in a range, waiting for those that are not yet sealed.
@@ -36,11 +37,11 @@ func runGrid(ctx context.Context, src history.Source, from, through model.Epoch,
 	if err != nil {
 		return nil, err
 	}
-	g, err := grid.Load(checkpoint.GetState())
+	g, err := replay.LoadPast(src, checkpoint.GetState())
 	if err != nil {
 		return nil, err
 	}
-	return g, src.Tape(ctx, model.Grid, saved+1, through, func(inputs []byte) error {
+	err = src.Tape(ctx, model.Grid, saved+1, through, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {
 			if in.Kind != model.KindSeal {
 				g.Apply(in)
@@ -50,7 +51,7 @@ func runGrid(ctx context.Context, src history.Source, from, through model.Epoch,
 			if err != nil {
 				return err
 			}
-			if outcome := g.Seal(seal); seal.Epoch >= from {
+			if outcome := g.Seal(ctx, seal); seal.Epoch >= from {
 				if err := visit(seal, outcome); err != nil {
 					return err
 				}
@@ -58,4 +59,5 @@ func runGrid(ctx context.Context, src history.Source, from, through model.Epoch,
 		}
 		return nil
 	})
+	return g.Grid, err
 }

@@ -1,0 +1,103 @@
+package grid_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+// elderCaller has job 2 call service 3.
+func elderCaller(t *testing.T, semantics uint32) *planner {
+	p := newPlanner(t)
+	p.semantics = semantics
+	service := &reprisev1.JobSpec{Serves: "db"}
+	p.step(submit("ada", "", program, service), planned("ada", &reprisev1.JobSpec{After: []uint64{1}, Links: []string{"db"}}))
+	p.step(returns(1, stateSucceeded, "1"), submit("ada", "", program, service))
+	p.want("its services", p.jobs[2].Services, []int{3})
+	return p
+}
+
+func (p *planner) tellsOfLinkDown(inputs ...model.Input) bool {
+	p.apply(inputs...)
+	return slices.ContainsFunc(p.seal(10*ms).Decisions, func(in model.Input) bool { return in.Cell.Job() == 2 && decisionsOf(p.t, in)[0].GetLinkDown() == 3 })
+}
+
+func TestALoadedServiceKnowsItsCallersOfLowerIDs(t *testing.T) {
+	for _, semantics := range []uint32{4, model.Semantics} {
+		p := elderCaller(t, semantics)
+		p.want("the caller is told", p.tellsOfLinkDown(returns(3, stateSucceeded, "1")), true)
+	}
+}
+
+func TestTheSwitchFreesACallerThatWasForgotten(t *testing.T) {
+	p := elderCaller(t, 4)
+	p.ForgetElders(p.Epoch())
+	p.want("told before the switch", p.tellsOfLinkDown(returns(3, stateSucceeded, "1")), false)
+	p.semantics = model.Semantics
+	p.want("told at the switch", p.tellsOfLinkDown(), true)
+}
+
+func TestADependentThatIsTooLargeKeepsItsTagsSharingAndHold(t *testing.T) {
+	p := newPlanner(t)
+	spec := &reprisev1.JobSpec{After: []uint64{1}, Parts: 8, Tags: map[string]string{"a": "b"}, SharedWith: []string{"bob"}, Hold: true}
+	array := proto.CloneOf(spec)
+	array.Array = &reprisev1.Array{Size: 1}
+	p.step(submit("ada", "", program, nil), planned("ada", spec), planned("ada", array))
+	p.step(returns(1, stateSucceeded, `"`+strings.Repeat("x", 3_500_000)+`"`))
+	p.step()
+	for _, id := range []uint64{2, 4} {
+		p.want("reason and spec", []any{p.jobs[id].Reason, proto.Equal(p.jobs[id].Spec, spec)}, []any{reprisev1.Reason_REASON_LIMIT, true})
+	}
+}
+
+func TestAnArrayGoesOnAfterItsOwnerLeavesItsProject(t *testing.T) {
+	p := newPlanner(t)
+	members := func(names ...string) model.Input {
+		return control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Quota{Quota: &journalpb.Quota{Project: "chem", Members: names, Allowance: 1}}})
+	}
+	p.step(members("ada"), planned("ada", &reprisev1.JobSpec{Project: "chem", Array: &reprisev1.Array{Size: 2, AtOnce: 1}}))
+	p.step(members("bob"), returns(2, stateSucceeded, "1"))
+	p.want("the next member", []any{p.jobs[3].State, p.jobs[3].Spec.Project}, []any{stateRunning, "ada"})
+}
+
+func TestNoScheduledTimeComesWhileTheClockIsInDoubt(t *testing.T) {
+	p := newPlanner(t)
+	p.step(planned("ada", &reprisev1.JobSpec{Schedule: new(reprisev1.Timetable)}))
+	p.now += 1000 * ms
+	doubted := p.Seal(model.Seal{Epoch: p.Epoch() + 1, Time: p.now, Lanes: lanes, Semantics: model.Semantics, Doubted: true})
+	p.after(5000 * ms)
+	p.want("starts in doubt, and misses", []any{len(doubted.Decisions), p.jobs[1].Members.Missed}, []int{0, 5})
+}
+
+func TestTimesThatTheClocksJumpMergesAreMissed(t *testing.T) {
+	const hour = 3600
+	var c journalpb.Control
+	must(t, proto.Unmarshal(planned("ada", &reprisev1.JobSpec{Schedule: &reprisev1.Timetable{Overlap: true}}).Body, &c))
+	times := c.GetSubmit().Plan.Times
+	times.Seconds, times.Minutes, times.Hours, times.Changes, times.Offsets = 1, 1|1<<30, 1<<2|1<<3, []int64{2 * hour}, []int32{0, hour}
+	for late, want := range map[model.Time][]int{0: {1, 2}, 1800_000 * ms: {1, 3}} {
+		p := newPlanner(t)
+		p.step(control(journalSource, &c))
+		p.after(2*hour*1000*ms + late)
+		p.want("started and missed", []any{len(p.started()), p.jobs[1].Members.Missed}, want)
+	}
+}
+
+func TestABookingInPlaceOfALostWindowMeetsItsNeeds(t *testing.T) {
+	for want, needs := range map[string]*reprisev1.Needs{"p/0": nil, "q/0": {Providers: []string{"q"}}, "": {Qubits: 1000}} {
+		p, cell := newPlanner(t), model.CellOf(1, 0, lanes)
+		p.step(agentStart(agentSource(1, 0), "p", 1), agentStart(agentSource(2, 0), "q", 1), submit("ada", "", program, nil))
+		p.step(requests(cell, book(1, "p/0", 10_000*ms)))
+		again := book(2, "", 10_000*ms)
+		b := again.GetBook()
+		b.Domain, b.Needs, b.Resume = reprisev1.Domain_DOMAIN_QUANTUM, needs, &journalpb.Resume{Id: 1}
+		p.apply(requests(cell, again))
+		p.want("the device", decisionsOf(t, p.seal(10 * ms).Decisions[0])[0].GetGranted().GetDevice(), want)
+	}
+}

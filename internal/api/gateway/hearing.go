@@ -224,7 +224,8 @@ func (s *search) meet(ctx context.Context, jobs []uint64, epoch model.Epoch) (tr
 			return nil, err
 		}
 		s.trails[id] = &trail{id: id, job: job, visible: right > noRight, after: epoch, through: epoch, callers: map[uint64]model.Epoch{}}
-		for part := 0; part < job.parts && right > noRight && patience.Err() == nil; part++ {
+		// The replying job may have been unshared since, and its replies must not then pass for a stranger's.
+		for part := 0; part < job.parts && (right > noRight || id == s.job) && patience.Err() == nil; part++ {
 			probes.Go(func() error {
 				if g.probe(patience, s.session, model.CellOf(model.JobID(id), part, job.lanes)) == nil {
 					return s.wroteTo(id)

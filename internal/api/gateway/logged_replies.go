@@ -33,7 +33,7 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 	if err = cmp.Or(err, firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames))); err != nil {
 		return err
 	}
-	reading := &replyReading{g: g, through: req.ThroughEpoch, send: g.withoutUnshared(ctx, stream.Send)}
+	reading := &replyReading{g: g, through: req.ThroughEpoch, send: g.untilUnshared(ctx, stream.Send)}
 	if req.ThroughNow {
 		now, err := g.query(ctx, &journalpb.Query{})
 		if err != nil {
@@ -192,6 +192,9 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 	}
 	visible, err := r.g.outlines(ctx, ids, func(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound })
 	for i := 0; i < len(jobs) && err == nil; i++ {
+		if visible[i] == nil { // The stream is to end at its first reply.
+			visible[i], err = r.g.writtenUnshared(ctx, r.sessions, ids[i])
+		}
 		if visible[i] != nil {
 			r.hearing.named[ids[i]], err = true, add(ids[i], visible[i], jobs[i].AfterEpoch, 0)
 		}

@@ -38,7 +38,7 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	} else if err := g.lookUp(ctx, req.Jobs, map[uint64]*outline{}); err != nil {
 		return err
 	}
-	s := &replyStream{g: g, lineage: g.lineageNumber(), send: g.withoutUnshared(ctx, withoutReceived(req.Received, stream.Send)), hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
+	s := &replyStream{g: g, lineage: g.lineageNumber(), send: g.untilUnshared(ctx, withoutReceived(req.Received, stream.Send)), hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
 	if s.taken, err = g.cursorOf(ctx, req); err != nil {
 		return err
 	}

@@ -138,24 +138,40 @@ func (g *Gateway) recheck(ctx context.Context, e *exchange) {
 	}
 }
 
-// withoutUnshared has send leave out the replies of jobs that are no longer shared with the caller.
-func (g *Gateway) withoutUnshared(ctx context.Context, send func(*reprisev1.RepliesResponse) error) func(*reprisev1.RepliesResponse) error {
+// untilUnshared has send fail at a reply of a job that is no longer shared with the caller, so that no cursor passes it.
+func (g *Gateway) untilUnshared(ctx context.Context, send func(*reprisev1.RepliesResponse) error) func(*reprisev1.RepliesResponse) error {
 	return func(response *reprisev1.RepliesResponse) error {
-		var gone []uint64
 		for i, r := range response.Replies {
-			if i > 0 && r.Job == response.Replies[i-1].Job || slices.Contains(gone, r.Job) {
+			if i > 0 && r.Job == response.Replies[i-1].Job {
 				continue
-			} else if err := g.mayStillHear(ctx, r.Job); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-				return err
+			} else if err := g.mayStillHear(ctx, r.Job); connect.CodeOf(err) == connect.CodeNotFound {
+				return refuse(connect.CodeNotFound, "a reply of job %d is held back: %w", r.Job, errUnshared)
 			} else if err != nil {
-				gone = append(gone, r.Job)
+				return err
 			}
-		}
-		if gone != nil {
-			response.Replies = slices.DeleteFunc(slices.Clone(response.Replies), func(r *reprisev1.Reply) bool { return slices.Contains(gone, r.Job) })
 		}
 		return send(response)
 	}
+}
+
+// writtenUnshared returns a job that the caller may not see, if one of the sessions is known to have written to it, and otherwise nil.
+func (g *Gateway) writtenUnshared(ctx context.Context, sessions map[uint64]bool, id uint64) (*outline, error) {
+	job, err := g.outline(access.SeeingAll(ctx), id)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	h := g.newHearing(nil)
+	for session := range sessions {
+		s := &search{hearing: h, session: session, job: id, trails: map[uint64]*trail{}}
+		if _, err := s.meet(ctx, []uint64{id}, 0); errors.Is(err, errHeard) {
+			return job, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // mayStillHear judges a reply as any other use of its job, but a service is heard without being shared.

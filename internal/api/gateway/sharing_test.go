@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -95,12 +94,12 @@ func TestSharingCanBeReadOnlyNameAProjectAndBeUndone(t *testing.T) {
 				if quiet = 0; response.Replies[0].Number > 1500 {
 					t.Fatal("replies go on after the job was unshared")
 				}
-			case quiet == 10:
+			case quiet == 100:
 				return errAnswered
 			}
 			return nil
 		})
-	if !errors.Is(err, errAnswered) {
+	if connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("the replies ended with %v", err)
 	}
 	if late := call(t, ada, client.API.AmendJob, slow); !late.Stale || listed() != 0 {
@@ -125,31 +124,36 @@ func TestRepliesFromTheLogEndWithSharing(t *testing.T) {
 	first := message(job, 1)
 	first.Messages[0].WantReply = true
 	call(t, bob, client.API.Send, first)
-	unshared, askedAsStranger, quiet := false, false, 0
-	err := client.Stream(t.Context(), bob, client.API.ReadReplies, func() *reprisev1.ReadRepliesRequest {
-		askedAsStranger = unshared // A stream that is opened again passes the job over, and so ends at once.
-		return &reprisev1.ReadRepliesRequest{Sessions: []string{first.Session}, ThroughEpoch: 1 << 40, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: job}}}
-	}, func(response *reprisev1.RepliesResponse) error {
-		switch quiet++; {
-		case !unshared && len(response.Replies) == 0:
-			quiet = 0
-		case !unshared:
-			unshared = must(ada.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}})) != nil
-		case len(response.Replies) > 0:
-			if quiet = 0; response.Replies[0].Number > 750 {
-				t.Fatal("replies go on after the job was unshared")
+	unshared, quiet := false, 0
+	read := func(bob *client.Client, most uint64) error {
+		return client.Stream(t.Context(), bob, client.API.ReadReplies, func() *reprisev1.ReadRepliesRequest {
+			return &reprisev1.ReadRepliesRequest{Sessions: []string{first.Session}, ThroughEpoch: 1 << 40, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: job}}}
+		}, func(response *reprisev1.RepliesResponse) error {
+			switch quiet++; {
+			case !unshared && len(response.Replies) == 0:
+				quiet = 0
+			case !unshared:
+				unshared = must(ada.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}})) != nil
+			case len(response.Replies) > 0:
+				if quiet = 0; response.Replies[0].Number > most {
+					t.Fatal("replies go on after the job was unshared")
+				}
+			case quiet == 80:
+				return errAnswered
 			}
-		case quiet == 20:
-			known := c.gateways[1].known // A node forgets all live jobs when it has missed some of the feed.
-			known.mu.Lock()
-			known.live.Delete(job)
-			known.mu.Unlock()
-		case quiet == 80:
-			return errAnswered
-		}
-		return nil
-	})
-	if !errors.Is(err, errAnswered) && (err != nil || !askedAsStranger) {
+			return nil
+		})
+	}
+	if err := read(bob, 750); connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("the replies ended with %v", err)
+	}
+	known := c.gateways[1].known // A node forgets all live jobs when it has missed some of the feed.
+	known.mu.Lock()
+	known.live.Delete(job)
+	known.mu.Unlock()
+	for _, endpoint := range c.endpoints[:2] { // One of them has not seen the session write.
+		if err := read(c.client(bobsToken.Token, endpoint), 0); connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("a new stream at %s ended with %v", endpoint, err)
+		}
 	}
 }

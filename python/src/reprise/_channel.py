@@ -176,11 +176,12 @@ class Channel(PerProcess):
 
     def send(self, values: Iterable[object], key: int, tag: int, series: int = 0) -> Posted:
         """Saves messages that want replies. Rejections are not mistaken for those of another ``series``."""
-        address, sender = self.listen(), self._sender
         self.check_history()
-        place = sender.send(values, self._part, key, tag, want_reply=True, series=series)
+        addresses: list[str] = []
+        sender = self._sender
+        place = sender.send(values, self._part, key, tag, True, series, lambda: addresses.append(self.listen()))
         self._looks.soon()
-        return Posted(self._transport, self._job, address, tag, place, sender)
+        return Posted(self._transport, self._job, addresses[0], tag, place, sender)
 
     def tell(self, value: object, key: int, tag: int = 0) -> None:
         """Saves a message that wants no reply of its own."""

@@ -75,7 +75,7 @@ class Pipes:
         self._idle.clear()
 
     def send(self, endpoint: str, recovery: int, growth: str, request: bytes, patience_s: float | None) -> Json:
-        """Returns the call's result, which is empty if no pipe has carried it."""
+        """Returns the call's result, which is empty if no pipe has carried it, and "broken" if one may have."""
         now = time.monotonic()
         if now - self._called_at > _IDLE_S:
             self._calls = 0
@@ -92,7 +92,7 @@ class Pipes:
             self._calls = 0
             if isinstance(error, TimeoutError):
                 raise httpx.TimeoutException("timed out") from None
-            return {}
+            return {"broken": True}
         self._idle.append(pipe)
         result: Json = results[0]
         return result

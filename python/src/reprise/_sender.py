@@ -1,21 +1,28 @@
-"""Saves a client's messages to a job."""
+"""Saves a client's messages to a job.
+
+A send that returns is saved. One that raises Unavailable or is interrupted is owed: all of it is saved before the next
+to its part. One that is refused is never sent again. A number that has left this process is given to no other message.
+"""
 
 import operator
 import secrets
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from ._fork import PerProcess
 from ._transport import Transport
 from ._wire import Json, encode_payload
-from .errors import ApiError
+from .errors import ApiError, Unavailable
 
 _REQUEST_BYTES = 1 << 20
 _MESSAGE_OVERHEAD_BYTES = 128
 # Every attempt of a request gets these refusals, if one does.
-_NEVER_SAVED = frozenset({"invalid_argument", "not_found", "resource_exhausted"})
+_HOPELESS = frozenset({"invalid_argument", "resource_exhausted"})
+# These do not say whether the request was saved.
+_UNDECIDED = frozenset({"internal", "unknown"})
 # A job takes a message this short and shallow, unless its mailbox is all but full.
 _SHORT_BYTES, _SHALLOW = 4096, 100
 
@@ -25,6 +32,16 @@ class Place(NamedTuple):
 
     epochs: range
     shared_through: int
+
+
+@dataclass(eq=False)
+class _Piece:
+    """As much of a ``send`` as fits a request. It gets its numbers just before its first attempt."""
+
+    send: object
+    messages: list[Json]
+    request: Json | None = None
+    calls: int = 0
 
 
 class Sender(PerProcess):
@@ -43,11 +60,11 @@ class Sender(PerProcess):
 
     def _enter_process(self) -> None:
         self._lock = threading.Lock()
-        self._begin_session()
+        self._begin_afresh()
 
-    def _begin_session(self) -> None:
-        self._acknowledged: dict[int, int] = {}
-        self._in_doubt: dict[int, Json] = {}
+    def _begin_afresh(self) -> None:
+        self._acknowledged: dict[tuple[str, int], int] = {}
+        self._owed: dict[int, list[_Piece]] = {}
         self._saved_epoch = 0
         self._series: int | None = None
         self._last_was_risky = False
@@ -55,39 +72,57 @@ class Sender(PerProcess):
         """Says whether it has sent messages of more than one series."""
         self.session = secrets.token_hex(16)
 
-    def send(self, values: Iterable[object], part: int, key: int, tag: int, want_reply: bool, series: int = 0) -> Place:
+    def send(
+        self,
+        values: Iterable[object],
+        part: int,
+        key: int,
+        tag: int,
+        want_reply: bool,
+        series: int = 0,
+        listen: Callable[[], object] = lambda: None,
+    ) -> Place:
         """The messages share no epoch with those of another ``series``.
 
         Questions have a series other than 0. One that its job may well reject shares no epoch with any.
+        ``listen`` is called before anything is sent, once it is certain under which session.
         """
         # Whatever cannot be encoded must fail here, before its request is in doubt and has to be repeated.
         part, key, tag = map(operator.index, (part, key, tag))
         common = {"job": self._job, "part": part, "key": key, "tag": tag, "wantReply": want_reply}
         payloads = [encode_payload(value) for value in values]
         risky = bool(series) and any(map(_is_risky, payloads))
+        this = object()
+        pieces = [_Piece(this, [common | {"payload": each} for each in group]) for group in _request_sized(payloads)]
         with self._lock:
             try:
                 self._transport.check_history(self._recovery, "this message was not sent")
-                # Their numbers may be taken, and a new message under one of them would be dropped as a repeat.
-                if part in self._in_doubt:
-                    self._settle(part)
+                self._owed.setdefault(part, []).extend(pieces)
+                listen()
+                self._settle(part, leave=len(pieces))
                 before, switched = self._saved_epoch, self._series not in (None, series)
                 if switched or risky or self._last_was_risky:
                     self.seen_epoch, self.mixed = max(self.seen_epoch, before + 1), self.mixed or switched
                 self._series, self._last_was_risky, first = series, risky, self.earliest_epoch()
-                for group in _request_sized(payloads):
-                    self._save(part, [common | {"payload": payload} for payload in group])
+                self._settle(part)
                 return Place(range(first, self._saved_epoch + 1), before)
+            except Unavailable:
+                raise
             except ApiError as error:
                 if error.code == "data_loss":  # The caller has been told, and the lane may lack this session's numbers.
-                    self._begin_session()
+                    self._begin_afresh()
                     self.seen_epoch, self._recovery = 0, self._transport.recovery
+                elif _may_be_saved(pieces, error):
+                    doubt = "the send may have been saved all the same, and is repeated before the next"
+                    raise Unavailable("unavailable", f"{error}; {doubt}") from error
+                else:
+                    self._withdraw(part, this)
                 raise
 
     def successor(self) -> "Sender":
         """Returns a sender of another session, whose messages follow all of this one's."""
         with self._lock:
-            for part in list(self._in_doubt):
+            for part in list(self._owed):
                 self._settle(part)
             return Sender(self._transport, self._job, self.seen_epoch)
 
@@ -95,48 +130,61 @@ class Sender(PerProcess):
         """The next message is in this epoch or a later one."""
         return max(self.seen_epoch, self._transport.recently()[0])
 
-    def _save(self, part: int, messages: list[Json]) -> None:
-        done = self._acknowledged.get(part, 0)
-        numbered = [message | {"seq": seq, "acknowledged": done} for seq, message in enumerate(messages, done + 1)]
-        # It is in doubt from here on, since KeyboardInterrupt can come at any line. A retry repeats it unchanged.
-        self._in_doubt[part] = {"session": self.session, "messages": numbered, "afterEpoch": self.earliest_epoch()}
-        self._settle(part)
+    def _withdraw(self, part: int, send: object) -> None:
+        owed = self._owed[part]
+        if any(piece.request for piece in owed if piece.send is send):  # A lane lets no number be skipped.
+            self.session = secrets.token_hex(16)
+        owed[:] = [piece for piece in owed if piece.send is not send]
 
-    def _settle(self, part: int) -> None:
-        """Saves the messages that are in doubt, as fast as their part's backlog allows."""
-        request = self._in_doubt[part]
-        messages = request["messages"]
+    def _settle(self, part: int, leave: int = 0) -> None:
+        """Saves what is owed, but for the last so many pieces. KeyboardInterrupt can come at any line."""
+        owed = self._owed[part]
+        while len(owed) > leave:
+            piece = owed[0]
+            piece.request = request = piece.request or self._number(part, piece.messages)
+            try:
+                self._save(part, piece, request)
+            except ApiError as error:
+                if error.code in _HOPELESS:
+                    self._withdraw(part, piece.send)
+                if error.code != "failed_precondition":
+                    raise
+                self._withdraw(part, piece.send)
+                advice = "the job's records show whether it arrived, and nothing after it has been sent"
+                raise ApiError(error.code, f"an interrupted send is too old to be repeated safely; {advice}") from error
+            del owed[0]
+
+    def _number(self, part: int, messages: list[Json]) -> Json:
+        done = self._acknowledged.get((self.session, part), 0)
+        numbered = [message | {"seq": seq, "acknowledged": done} for seq, message in enumerate(messages, done + 1)]
+        return {"session": self.session, "messages": numbered, "afterEpoch": self.earliest_epoch()}
+
+    def _save(self, part: int, piece: _Piece, request: Json) -> None:
+        """Goes as fast as the part's backlog allows."""
+        messages, stream = request["messages"], (request["session"], part)
         most = len(messages)
-        while (done := self._acknowledged.get(part, 0)) < messages[-1]["seq"]:
+        while (done := self._acknowledged.get(stream, 0)) < messages[-1]["seq"]:
             first = done + 1 - messages[0]["seq"]
             some = messages[first : first + most]
-            response = self._offer(part, request | {"messages": some, "partly": "PARTLY_FOR_BACKLOGS"})
+            piece.calls += 1
+            offer = request | {"messages": some, "partly": "PARTLY_FOR_BACKLOGS"}
+            response = self._transport.call("Send", offer, 0, None, None, self._recovery)
+            self._saved_epoch = max(self._saved_epoch, int(response.get("epoch", 0)))
+            self.seen_epoch = max(self.seen_epoch, self._saved_epoch)
             if unsaved := response.get("unsaved"):
-                self._acknowledged[part] = int(unsaved[0]["seq"]) - 1
-                most = max(2 * (self._acknowledged[part] - done), 1)
+                self._acknowledged[stream] = int(unsaved[0]["seq"]) - 1
+                most = max(2 * (self._acknowledged[stream] - done), 1)
                 time.sleep(response["retryAfterMs"] / 1000)
             else:
-                self._acknowledged[part], most = some[-1]["seq"], 2 * most
-        self._pass(part)
+                self._acknowledged[stream], most = some[-1]["seq"], 2 * most
 
-    def _offer(self, part: int, request: Json) -> Json:
-        try:
-            response = self._transport.call("Send", request, 0, None, None, self._recovery)
-        except ApiError as error:
-            if error.code in _NEVER_SAVED:
-                del self._in_doubt[part]
-            if error.code != "failed_precondition":
-                raise
-            self._pass(part)
-            advice = "the job's records show whether it arrived, and nothing after it has been sent"
-            raise ApiError(error.code, f"an interrupted send is too old to be repeated safely; {advice}") from error
-        self._saved_epoch = max(self._saved_epoch, int(response.get("epoch", 0)))
-        self.seen_epoch = max(self.seen_epoch, self._saved_epoch)
-        return response
 
-    def _pass(self, part: int) -> None:
-        self._acknowledged[part] = self._in_doubt[part]["messages"][-1]["seq"]
-        del self._in_doubt[part]
+def _may_be_saved(pieces: list[_Piece], refusal: ApiError) -> bool:
+    """Says whether some of a send may be saved in spite of a refusal, and a later attempt could save the rest."""
+    if refusal.code in _HOPELESS or refusal.code == "failed_precondition":
+        return False
+    calls = sum(piece.calls for piece in pieces)
+    return calls > 1 or (calls == 1 and (refusal._repeated or refusal.code in _UNDECIDED))
 
 
 def _is_risky(payload: dict[str, str]) -> bool:

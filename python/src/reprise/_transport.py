@@ -18,6 +18,7 @@ from dataclasses import replace
 from typing import IO
 from urllib.parse import urlencode
 
+import httpcore
 import httpx
 
 from . import _http
@@ -149,7 +150,11 @@ class Transport(PerProcess, Portable):
                 with self._post(method, headers, body, attempts, recovery) as response:
                     answer: Json = json.loads(response.read())
                     return answer
+            except ApiError as error:
+                error._repeated = attempts.in_doubt
+                raise
             except RETRYABLE as error:
+                attempts.in_doubt |= not isinstance(error.__cause__, httpcore.ConnectError | httpcore.ConnectTimeout)
                 attempts.failed(error)
 
     def _pipe(self, send: bytes, attempts: "Attempts") -> Json | None:
@@ -157,6 +162,7 @@ class Transport(PerProcess, Portable):
         if self.closed:
             return None
         result = self._pipes.send(attempts.endpoint, self.recovery, self._growth, send, attempts.timeout.read)
+        attempts.in_doubt |= "broken" in result
         if code := result.get("code"):
             error = {"code": _CODES[code - 1], "message": result.get("error", "")}
             raise _refusal(error, result.get("headers", {}).get("Retry-After-Ms"))
@@ -287,6 +293,8 @@ class Attempts:
         self._takes_s = takes_s
         self._node = transport.preferred
         self._told = False
+        self.in_doubt = False
+        """Says that one has failed, and may have taken effect."""
         self._untrusted: dict[str, str] = {}
         self.progressed()
 

@@ -14,6 +14,9 @@ class ConfigError(RepriseError):
 class ApiError(RepriseError):
     """The cluster refused a request. ``code`` is the API's, such as ``invalid_argument``."""
 
+    _repeated = False
+    """Says that an earlier attempt of the same call may have reached the cluster."""
+
     def __init__(self, code: str, message: str) -> None:
         Exception.__init__(self, code, message)
         self.code = code

@@ -1,0 +1,65 @@
+"""What a send says of its messages stays true, whatever becomes of each attempt."""
+
+import itertools
+import json
+from contextlib import contextmanager
+
+import httpx
+import pytest
+
+import reprise
+from reprise._sender import Sender
+from reprise._transport import Transport
+
+REFUSALS = ("not_found", "permission_denied", "unauthenticated")
+# "lost" is saved and tried again in the same call. "unanswered" is saved, and "down" is not, and both end the call.
+FATES = ("saved", "lost", "unanswered", "down", "interrupted", "internal", *REFUSALS)
+
+
+class Lane(Transport):
+    """Takes each number once, and meets each attempt with the next fate."""
+
+    def __init__(self, fates):
+        self.fates, self.numbered, self.saved = iter(fates), {}, []
+        self.recovery = self.preferred = 0
+        self.endpoints, self.retry_for_s, self.reached = ("node",) * 9, 60, True
+
+    def recently(self):
+        return 1, ""
+
+    def _pipe(self, *_):
+        return None
+
+    @contextmanager
+    def _post(self, _method, _headers, body, *_):
+        request, fate = json.loads(body), next(self.fates, "saved")
+        stream = self.numbered.setdefault(request["session"], [])
+        for message in request["messages"] if fate not in ("down", *REFUSALS) else ():
+            value = tuple(json.loads(message["payload"]["json"]))
+            if message["seq"] == len(stream) + 1:
+                stream.append(value)
+                self.saved.append(value)
+            assert stream[message["seq"] - 1] == value
+        if fate != "saved":
+            gave_up = reprise.Unavailable("unavailable", fate)
+            errors = {"lost": httpx.ReadError(fate), "unanswered": gave_up, "down": gave_up}
+            raise KeyboardInterrupt if fate == "interrupted" else errors.get(fate, reprise.ApiError(fate, fate))
+        yield httpx.Response(200, json={"epoch": 1})
+
+
+@pytest.mark.parametrize("requests", [1, 2])
+def test_every_send_but_a_refused_one_is_saved_whole_once_and_in_order(monkeypatch, requests):
+    monkeypatch.setattr("reprise._sender._REQUEST_BYTES", 1)
+    for fates in itertools.product(FATES, repeat=3):
+        lane, owed = Lane(fates), []
+        sender = Sender(lane, 1)
+        for send in range(len(fates) + 1):
+            values = [(send, n) for n in range(requests)]
+            try:
+                sender.send(values, 0, 0, 0, want_reply=False)
+            except (reprise.Unavailable, KeyboardInterrupt):
+                assert send or fates[0] not in REFUSALS
+            except reprise.ApiError:
+                continue
+            owed += values
+        assert lane.saved == owed, fates

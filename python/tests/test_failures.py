@@ -55,9 +55,10 @@ def test_a_device_crash_never_reruns_a_finished_iteration(client, admin):
         (n, True, 20) for n in range(200)
     ]
     assert all(outcomes[n] == outcome for n, outcome in early.items())
-    before, after = (len(list(run)) for _, run in groupby(outcome.device for outcome in outcomes))
-    assert [event["index"] for event in events(session.job, "retry")] == list(range(before, 200))
-    assert len(commands_sent(session.job)) == 200 + after
+    before, _ = (len(list(run)) for _, run in groupby(outcome.device for outcome in outcomes))
+    retried = [event["index"] for event in events(session.job, "retry")]
+    assert retried in ([before], [])  # The crash may come between two commands.
+    assert 200 <= len(commands_sent(session.job)) <= 200 + len(retried)
     assert session.job.replay().identical
 
 

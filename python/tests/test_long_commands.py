@@ -174,3 +174,10 @@ def test_many_analog_samples_arrive_whole(client):
         value = session.run({"omega": [0.1] * 1000, "duration": 0.01}, shots=700, timeout=60).value
     assert len({tuple(phases) for phases in value["samples"]}) == 700
     assert value["phases"] == value["samples"][-1]
+
+
+def test_no_command_of_a_session_overtakes_one_that_is_split(client, slow):
+    with client.session(slow, 1) as session:
+        session.submit([reprise.Command(BELL, shots=n) for n in (1, 1100, 2)]).result(90)
+    first, *pieces, last = finished(session)
+    assert (first, sum(pieces), last) == (1, 1100, 2)

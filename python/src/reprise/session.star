@@ -26,7 +26,6 @@
 # Devices that were booked together have a session each. A request's key says which it is for.
 
 ATTEMPTS = 3
-IN_FLIGHT = 256
 MAX_REPLY_BYTES = 4000000
 PART_BYTES = 1000000
 STREAMED_IN_FLIGHT = 65536
@@ -59,7 +58,7 @@ SHOTS_THAT_FIT = "shots that fit: "
 # A piece takes this fraction of what fits, since the one that meets a window's end is lost.
 PIECES = 8
 
-# A script's session sends only about this long a stretch of commands ahead, so that it can soon free the device without cutting one off.
+# A script's session asks for only about this long a stretch of rows, so that it can soon free the device without cutting one off.
 AHEAD_SECONDS = 2.0
 
 def log(event, **details):
@@ -372,93 +371,86 @@ def cancelled_meanwhile(state, request):
         else:
             put_off(state, m)
 
-def start_round(state, args, request, tasks):
-    """Starts a piece of each of the first tasks. Returns those by their commands' numbers, and how many shots they ask for."""
-    running, shots, rows = {}, 0, 0
+def start_task(state, args, request, task):
+    """Starts a task's next piece. Returns its command's number, and how many shots it asks for."""
+    if not is_sweep(task):
+        return start_piece(args, request, task, state["window"]), task["asked"]
     ahead = max(state["pace"] * AHEAD_SECONDS, 0 if "once" in args else STREAMED_IN_FLIGHT)
-    for task in tasks[:IN_FLIGHT]:
-        if is_sweep(task):
-            running[start_rows(args, task, state["window"], int(ahead))] = task
-            shots, rows = shots + task["rows"] * task["asked"], rows + task["rows"]
-            is_enough = shots >= ahead or rows >= ROWS_IN_FLIGHT or task["done"] + task["rows"] * task["asked"] < all_shots(task)
-        else:
-            running[start_piece(args, request, task, state["window"])] = task
-            shots += task["asked"]
-            is_enough = (request.value["stream"] and shots >= STREAMED_IN_FLIGHT) or ("once" in args and shots >= ahead)
-        if is_enough:
-            break
-    return running, shots
+    return start_rows(args, task, state["window"], int(ahead)), task["rows"] * task["asked"]
 
-def run_round(state, args, request, tasks):
-    """Runs the first tasks in the present window, and returns all that are left."""
-    if cancelled_meanwhile(state, request):
-        for task in tasks:
-            answer(request, task, error = "cancelled")
-        state["stay"] = None
-        return []
-    window, began = state["window"], now()
-    running, shots = start_round(state, args, request, tasks)
-    again, later, lost = [], tasks[len(running):], None
-    first = list(running)[0]
-    is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
-    while running:
+def await_outcome(state, request, task, command):
+    """Takes a piece's shots or rows, and returns its last message, or None if the request is cancelled."""
+    while True:
         m = recv()
-        if m.kind == "message" and m.value == {"hold": True} and not lost:
+        if m.kind == "message" and m.value == {"hold": True}:
             answer_hold(state, m, None)  # the commands may wait for days
         elif m.kind == "message" and m.value == {"cancel": True}:
             cancel_queued(state, m.tag)
             if m.tag == request.tag:
-                for task in again + list(running.values()) + later:
-                    answer(request, task, error = "cancelled")
-                again, later, running = [], [], {}
-                lost = lost or ("cancelled" if args["renew"] else None)  # only that stops the device
+                return None
         elif m.kind != "result" and m.kind != "timeout":
             put_off(state, m)
-        elif m.command not in running:
+        elif m.command != command:
             continue
-        elif not m.last and is_sweep(running[m.command]):
-            take_row(request, running[m.command], m)
-            state.update(used = True, seen = window.device)
-        elif not m.last:
-            take_shot(request, running[m.command], m)
+        elif m.last:
+            return m
+        elif is_sweep(task):
+            take_row(request, task, m)
+            state.update(used = True, seen = task["device"])
         else:
-            task = running.pop(m.command)
-            if m.error not in WINDOW_LOST or (is_sweep(task) and task["done"] > task["before"]):
-                note_open(state)
-                state["used"] = True
-            error = "device_timeout" if m.kind == "timeout" else m.error
-            if is_remnant and error and ("its window" in error or (error == "window_ended" and not state["used"])):
-                error, state["cramped"] = "window_ended", True
+            take_shot(request, task, m)
 
-            # The commands behind the one that met the window's end never began, and that one is not to blame if others had its time.
-            spared = (lost and error in WINDOW_LOST) or (state["used"] and error == "window_ended")
+def run_piece(state, args, request, task):
+    """Runs a piece of a task in the present window. Returns "again", "answered" or "cancelled".
 
-            # Nor is one to blame for a mailbox that the shots of others have filled.
-            spared = spared or (error == "mailbox_full" and request.value["stream"] and m.command != first)
-            if take_outcome(args, request, task, m, error, counts = not spared):
-                again.append(task)
-            elif error not in TRANSIENT:
-                state["seen"] = window.device
-            if error in WINDOW_LOST:
-                lost = error
-    if lost:
-        let_go(state, args, lost)
-    elif all([task["done"] for task in tasks[:len(tasks) - len(later)]]):
+    Nothing is sent behind it, since a device would run that ahead of a piece that has to be split or repeated.
+    """
+    window, began, state["stay"] = state["window"], now(), None
+    if cancelled_meanwhile(state, request):
+        return "cancelled"
+    command, shots = start_task(state, args, request, task)
+    is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
+    m = await_outcome(state, request, task, command)
+    if not m:
+        if args["renew"]:
+            let_go(state, args, "cancelled")  # only that stops the device
+        return "cancelled"
+    if m.error not in WINDOW_LOST or (is_sweep(task) and task["done"] > task["before"]):
+        note_open(state)
+        state["used"] = True
+    error = "device_timeout" if m.kind == "timeout" else m.error
+    if is_remnant and error and ("its window" in error or (error == "window_ended" and not state["used"])):
+        error, state["cramped"] = "window_ended", True
+
+    # The command that meets a window's end is not to blame if others had its time.
+    again = take_outcome(args, request, task, m, error, counts = not (state["used"] and error == "window_ended"))
+    if not again and error not in TRANSIENT:
+        state["seen"] = window.device
+    if error in WINDOW_LOST:
+        let_go(state, args, error)
+    elif task["done"]:
         state["pace"] = shots / max(now() - max(began, state["start"]), MOMENT)
-    state["stay"] = window.device if lost in (None, "window_ended") and any([task["done"] % task["command"]["shots"] for task in again]) else None
-    return again + later
+    if again and task["done"] % task["command"]["shots"] and (error == "window_ended" or error not in WINDOW_LOST):
+        state["stay"] = window.device
+    return "again" if again else "answered"
 
 def run_tasks(state, args, request, tasks):
     """Returns the tasks for which there was no window, and why."""
-    while tasks:
+    at = 0
+    while at < len(tasks):
         stand_down(state, args)
         error = hold(state, args, request)
         if not error and request.value.get("device") not in (None, state["window"].device):
             error = "revoked"  # the window that the client saw is gone, so "then" applies
         if error:
             state["stay"] = None
-            return tasks, error
-        tasks = run_round(state, args, request, tasks)
+            return tasks[at:], error
+        end = run_piece(state, args, request, tasks[at])
+        if end == "cancelled":
+            return tasks[at:], end
+        if end == "answered":
+            tasks[at] = None  # which frees its memory
+            at += 1
     return [], None
 
 def run_batch(state, args, request):

@@ -61,7 +61,7 @@ func (g *Gateway) saveBut(ctx context.Context, all pieces, left *leftovers) (sav
 			return saved, err
 		}
 		g.door.order.await(ctx, p.spans)
-		saving := g.offer(p.inputs, left)
+		saving := g.offer(access.CallerOf(ctx).User, p.inputs, left)
 		g.door.order.note(p.spans)
 		more, err := g.saveRecalling(ctx, saving, p.inputs, left)
 		if err != nil {

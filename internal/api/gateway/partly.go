@@ -34,8 +34,8 @@ type leftovers struct {
 func (l *leftovers) sparesLanes() bool { return l.partly == reprisev1.SendRequest_PARTLY_FOR_LANES_TOO }
 
 // offer leaves out the lanes that the request need not wait for.
-func (g *Gateway) offer(inputs map[model.LaneID][]byte, left *leftovers) *uplink.Saving {
-	terms := uplink.Terms{Judge: func(lane model.LaneID, err error) error {
+func (g *Gateway) offer(sender string, inputs map[model.LaneID][]byte, left *leftovers) *uplink.Saving {
+	terms := uplink.Terms{Sender: sender, Judge: func(lane model.LaneID, err error) error {
 		if errors.Is(err, producer.ErrNoMajority) {
 			g.door.down[lane].Store(int64(g.uplink.Uptime() + downFor))
 		} else if g.door.down[lane].Load() != 0 {

@@ -97,6 +97,8 @@ type Offer struct {
 	Inputs []byte                 `protobuf:"bytes,2,opt,name=inputs,proto3" json:"inputs,omitempty"`
 	// A gateway's request whose caller has many others under way. If it has to wait, it lets those of other callers pass.
 	Yields bool `protobuf:"varint,3,opt,name=yields,proto3" json:"yields,omitempty"`
+	// With client messages: the researcher to whom their new sessions are charged.
+	Sender string `protobuf:"bytes,11,opt,name=sender,proto3" json:"sender,omitempty"`
 	// With a checkpoint's layout: the replicas that hold its packs. It is refused as invalid unless they are still a majority.
 	Holders       []uint32 `protobuf:"varint,10,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -152,6 +154,13 @@ func (x *Offer) GetYields() bool {
 		return x.Yields
 	}
 	return false
+}
+
+func (x *Offer) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
 }
 
 func (x *Offer) GetHolders() []uint32 {
@@ -2058,11 +2067,12 @@ var File_reprise_mesh_v1_edge_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/types.proto\"a\n" +
+	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/types.proto\"y\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
-	"\x06yields\x18\x03 \x01(\bR\x06yields\x12\x18\n" +
+	"\x06yields\x18\x03 \x01(\bR\x06yields\x12\x16\n" +
+	"\x06sender\x18\v \x01(\tR\x06sender\x12\x18\n" +
 	"\aholders\x18\n" +
 	" \x03(\rR\aholders\"\xf5\x04\n" +
 	"\n" +

@@ -180,7 +180,10 @@ func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
 		s.progressAt = p.env.Uptime()
 	}
 	p.lastID++
-	o.msg = &meshpb.Offer{Id: p.lastID, Inputs: inputs, Yields: o.request != nil && o.request.Yields}
+	o.msg = &meshpb.Offer{Id: p.lastID, Inputs: inputs}
+	if o.request != nil {
+		o.msg.Yields, o.msg.Sender = o.request.Yields, o.request.Sender
+	}
 	s.offers = append(s.offers, o)
 }
 

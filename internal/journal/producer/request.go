@@ -62,6 +62,8 @@ type Request struct {
 	Inputs []byte
 	// Yields lets other requests pass it, if the lane has no room for all at once.
 	Yields bool
+	// Sender is the researcher to whom new sessions are charged.
+	Sender string
 	// Longest, if set, replaces LongestWait.
 	Longest time.Duration
 	// Wanted reports whether the caller still waits. Nothing is sent once it does not.

@@ -21,7 +21,8 @@ type Saving struct {
 
 // Terms are what a caller may choose about an offer.
 type Terms struct {
-	// Yields and Longest are as in a producer.Request.
+	// Sender, Yields and Longest are as in a producer.Request.
+	Sender  string
 	Yields  bool
 	Longest time.Duration
 	// Judge, if set, is given each lane's outcome within Wait, which goes on if it returns nil.
@@ -54,7 +55,7 @@ func (u *Uplink) OfferOn(terms Terms, inputs map[model.LaneID][]byte) *Saving {
 	s := &Saving{node: u.node, results: make(chan result, len(inputs)), judge: terms.Judge}
 	wanted := func() bool { return !s.unwanted.Load() }
 	for lane, packed := range inputs {
-		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Yields: terms.Yields, Longest: terms.Longest}
+		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Sender: terms.Sender, Yields: terms.Yields, Longest: terms.Longest}
 		request.Done = func(epoch model.Epoch, err error) {
 			if lane != model.ControlLane {
 				u.departures.ended()

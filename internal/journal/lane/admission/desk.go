@@ -266,10 +266,10 @@ func (d *Desk) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []
 			})
 			return nil
 		case ledger.Next:
-			if !d.writer.Streams.HasRoom(in) {
+			if !d.writer.Streams.HasRoom(in, offer.Sender) {
 				d.env.Send(from, &meshpb.OfferReply{
 					Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY,
-					Detail: fmt.Sprintf("job %d has had too many new sessions in ten minutes; keep one session for many messages", in.Cell.Job()),
+					Detail: fmt.Sprintf("you or job %d have had too many new sessions in ten minutes; keep one session for many messages", in.Cell.Job()),
 				})
 				return nil
 			}

@@ -12,7 +12,7 @@ func TestNewSessionsAreRefusedOnlyToJobsThatHaveMany(t *testing.T) {
 	pass(t, l, 1, time.Second, false)
 	leader := l.Streams.Clone()
 	admit := func(in model.Input) bool {
-		room := leader.HasRoom(&in)
+		room := leader.HasRoom(&in, "ada")
 		if room {
 			leader.Note(&in)
 		}
@@ -34,5 +34,32 @@ func TestNewSessionsAreRefusedOnlyToJobsThatHaveMany(t *testing.T) {
 	}
 	if !admit(first(1, maxClients, leader.epoch)) {
 		t.Error("a new session is refused after the others have gone idle")
+	}
+}
+
+func TestOneResearcherLeavesOthersRoomForNewSessions(t *testing.T) {
+	l := New(1)
+	pass(t, l, 1, time.Second, false)
+	leader, job := l.Streams.Clone(), model.JobID(0)
+	admit := func(sender string) bool {
+		job++
+		in := first(job, 1, leader.epoch)
+		room := leader.HasRoom(&in, sender)
+		if room {
+			leader.Note(&in)
+		}
+		return room
+	}
+	for admit("eve") {
+	}
+	for n := range 10_000 {
+		if !admit("bob") {
+			t.Fatalf("another researcher is refused after %d sessions", n)
+		}
+	}
+	later := l.Seal
+	later.Epoch, later.Time = later.Epoch+1, later.Time+model.Time(2*RetryPeriod)
+	if leader.Advance(later); !admit("eve") {
+		t.Error("her sessions are charged for good")
 	}
 }

@@ -14,7 +14,7 @@ func withShortJobs(t testing.TB, jobs int) *Ledger {
 	l.Streams.Advance(model.Seal{Epoch: 1, Time: model.Time(year), Semantics: model.Semantics})
 	for job := range model.JobID(jobs) {
 		in := first(1+job, 1, 0)
-		if !l.Streams.HasRoom(&in) {
+		if !l.Streams.HasRoom(&in, "ada") {
 			t.Fatalf("the first message to job %d is refused", 1+job)
 		}
 		l.Streams.Note(&in)

@@ -46,8 +46,9 @@ type Streams struct {
 	epoch, settled model.Epoch
 	rules          rules.Set
 	agents         cellAgents
-	// census is no part of the state. Only a leader's copy takes one.
-	census *census
+	// census and charges are no part of the state. Only a leader's copy has them.
+	census  *census
+	charges charges
 }
 
 type streamKey struct {

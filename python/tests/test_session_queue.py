@@ -153,8 +153,8 @@ def test_a_submit_that_loses_the_cluster_names_its_part_and_the_next_call_cancel
     use(booking)
     (part,) = eventually(booking.batches)
     assert f"batch {part.id} " in str(raised.value)
-    # The second request was in doubt, and has been repeated.
-    eventually(lambda: len(part.so_far()) == sum(sends) < 20)
+    # The second send was in doubt, and has been repeated whole.
+    eventually(lambda: sum(sends) < len(part.so_far()) == 20)
     assert {outcome.error for outcome in part.so_far().values()} == {"cancelled"}
     booking.cancel()
 

@@ -170,7 +170,7 @@ func (a *actor) carryOut(ctx context.Context, asked *request) (answer []byte, ef
 		if effects = []message{logged(asked.Name, asked.Body)}; a.helps {
 			answer = encode(Emitted{asked.Name, asked.Body})
 		}
-	case record.OpSave:
+	case record.OpSave, record.OpModule:
 	case record.OpStep, record.OpOrder, record.OpResult:
 		answer = asked.Body
 	case record.OpNow:

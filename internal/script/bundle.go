@@ -63,18 +63,37 @@ func (b *Bundle) addInput(input string) error {
 	if err := b.addTree(name, input); err != nil {
 		return err
 	}
-	if path.Clean(input) == name {
-		return nil
-	} else if filepath.IsLocal(input) {
-		return b.addTree(path.Clean(input), input)
+	if path.Clean(input) != name && filepath.IsLocal(input) {
+		name = path.Clean(input)
+		err = b.addTree(name, input)
 	}
-	// Any other path means nothing on the next machine.
+	if isFolder(input) {
+		b.Manifest.Folders = append(b.Manifest.Folders, name)
+	}
 	for i, arg := range b.Manifest.Args {
-		if flag, isInput := strings.CutSuffix(arg, input); isInput && (flag == "" || strings.HasSuffix(flag, "=")) {
-			b.Manifest.Args[i] = flag + name
+		if recorded, is := b.nameOf(arg, whole, name); is {
+			b.Manifest.Args[i] = recorded
+		} else if flag, value, has := strings.Cut(arg, "="); has {
+			if recorded, is := b.nameOf(value, whole, name); is {
+				b.Manifest.Args[i] = flag + "=" + recorded
+			}
 		}
 	}
-	return nil
+	return err
+}
+
+// nameOf gives the recorded name for a path within an input, if that path would mean nothing on the next machine.
+func (b *Bundle) nameOf(given, input, name string) (string, bool) {
+	whole, _ := filepath.Abs(given) // It fails only without a working folder.
+	rest, _ := strings.CutPrefix(whole, input)
+	if given == "" || filepath.IsLocal(given) || !isWithin(whole, input) {
+		return "", false
+	}
+	name = path.Join(name, rest)
+	if strings.HasSuffix(given, "/") {
+		name += "/"
+	}
+	return name, b.find(name) >= 0 || rest == "" || slices.ContainsFunc(b.Manifest.Files, func(f record.File) bool { return isWithin(f.Name, path.Clean(name)) })
 }
 
 func (b *Bundle) addTree(name, from string) error {
@@ -107,7 +126,7 @@ func (b *Bundle) add(name, from string, input bool) error {
 	if err != nil {
 		return err
 	}
-	file := record.File{Name: name, SHA256: local.SHA256(), Size: local.Size(), Input: input}
+	file := record.File{Name: name, SHA256: local.SHA256(), Size: local.Size(), Input: input, Executable: input && local.executable}
 	if at := b.find(name); at < 0 {
 		b.Manifest.Files = append(b.Manifest.Files, file)
 	} else if b.Manifest.Files[at].SHA256 != file.SHA256 {

@@ -19,7 +19,8 @@ import (
 // localFile is one on this machine that has been hashed.
 type localFile struct {
 	*client.Content
-	path string
+	path       string
+	executable bool
 }
 
 func readLocal(path string) (localFile, error) {
@@ -30,7 +31,7 @@ func readLocal(path string) (localFile, error) {
 		return localFile{}, fmt.Errorf("%s is not a plain file", path)
 	}
 	content, err := client.NewContent(path, reopened(path), found.Size())
-	return localFile{content, path}, err
+	return localFile{content, path, found.Mode()&0o100 != 0}, err
 }
 
 // reopened is a path that is opened for each read, since a bundle may have more files than can be open.

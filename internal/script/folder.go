@@ -16,7 +16,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-const bytecodeFolder = "__pycache__"
+const (
+	bytecodeFolder = "__pycache__"
+	// copyPrefix and a job's number name the folder for a copy of its files.
+	copyPrefix = "reprise-job-"
+)
 
 // bundleOf returns the files that a record has.
 func bundleOf(r *record.Record) (*Bundle, error) {
@@ -24,6 +28,12 @@ func bundleOf(r *record.Record) (*Bundle, error) {
 		return nil, fmt.Errorf("job %d only computed steps for job %d, which has their results; use that job", r.Job.GetId(), share.Job)
 	}
 	b := &Bundle{Manifest: *r.Manifest, fetch: r.Fetch}
+	b.Manifest.Files = slices.Clone(b.Manifest.Files)
+	for i := range r.Entries {
+		if module := r.Entries[i].Module(); module != nil && b.find(module.Name) < 0 {
+			b.Manifest.Files = append(b.Manifest.Files, *module)
+		}
+	}
 	if n := len(r.Environments); n > 0 {
 		b.Folder = r.Environments[0].Folder
 	}
@@ -33,16 +43,32 @@ func bundleOf(r *record.Record) (*Bundle, error) {
 // site is where a script runs: the folder that it lies in, and its working folder.
 type site struct{ folder, working string }
 
-// siteHere returns the user's own folders, if they have the bundle's files just where a copy would.
-func (b *Bundle) siteHere(working string) (site, bool) {
+// siteHere returns the user's own folders, if they have the bundle's files just where a copy would. A job that began in a copy keeps to one.
+func (b *Bundle) siteHere(working string, job uint64) (site, bool) {
+	if filepath.Base(b.Folder) == fmt.Sprint(copyPrefix, job) && b.Folder != working {
+		return site{}, false
+	}
 	for _, folder := range []string{working, b.Folder} {
 		if folder != "" && !slices.ContainsFunc(b.Manifest.Files, func(f record.File) bool {
 			return !b.liesIn(folder, f) || f.Input && folder != working && !b.liesIn(working, f)
-		}) {
+		}) && !b.hasStrangers(folder) && !b.hasStrangers(working) {
 			return site{folder, working}, true
 		}
 	}
 	return site{}, false
+}
+
+// hasStrangers reports whether an input folder below a folder has files that the bundle lacks.
+func (b *Bundle) hasStrangers(folder string) bool {
+	var within func(name string) bool
+	within = func(name string) bool {
+		entries, _ := os.ReadDir(filepath.Join(folder, name)) // A folder that cannot be read shows the script nothing either.
+		return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+			inner := path.Join(name, entry.Name())
+			return entry.Name() != bytecodeFolder && b.find(inner) < 0 && (!isFolder(filepath.Join(folder, inner)) || within(inner))
+		})
+	}
+	return slices.ContainsFunc(b.Manifest.Folders, within)
 }
 
 func (b *Bundle) liesIn(folder string, file record.File) bool {
@@ -68,7 +94,11 @@ func (b *Bundle) write(ctx context.Context, folder string, files []record.File, 
 	writing.SetLimit(atOnce)
 	for _, file := range files {
 		writing.Go(func() error {
-			return process.WriteFile(folder, file.Name, func(to io.Writer) error { return b.copy(ctx, file, io.MultiWriter(to, meter)) })
+			err := process.WriteFile(folder, file.Name, func(to io.Writer) error { return b.copy(ctx, file, io.MultiWriter(to, meter)) })
+			if err == nil && file.Executable {
+				err = os.Chmod(filepath.Join(folder, file.Name), 0o700)
+			}
+			return err
 		})
 	}
 	return writing.Wait()

@@ -55,6 +55,7 @@ const (
 	opNote    = "note"
 	opBatches = "batches"
 	opRaised  = "raised"
+	opChanges = "changes"
 	opFetch   = "fetch"
 	opMap     = "map"
 	opHelped  = "helped"
@@ -112,6 +113,7 @@ type host struct {
 	arrive  func(reads string)
 	// outputs has the files that the script has saved, and the names that the record has.
 	outputs outputs
+	inputs  *inputs
 	moving  *semaphore.Weighted
 	// greet gets the script's environment.
 	greet func(record.Environment)
@@ -173,6 +175,9 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 		end = h.raised
 		end.Error = cmp.Or(end.Error, fmt.Sprintf("the script exited with status %d", ending.Status))
 	}
+	if err := h.inputs.check(); err != nil {
+		return end, err
+	}
 	if short := h.playback.shortfall(ending.Status == 0); short != nil && !h.changed {
 		return end, short
 	}
@@ -189,7 +194,10 @@ func (h *host) setting() any {
 		Id: job.Id, Owner: job.Owner, Spec: spec, State: reprisev1.JobState_JOB_STATE_RUNNING,
 		ProgramHash: job.ProgramHash, StartEpoch: job.StartEpoch, SubmittedAt: job.SubmittedAt,
 	}
-	return map[string]any{"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format, "helps": h.share != nil}
+	return map[string]any{
+		"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format,
+		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.watched) > 0,
+	}
 }
 
 // jsonOf writes a message that has come from the API or the journal, and so is valid.
@@ -245,6 +253,11 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 		}
 	case opHello, opRaised, opNote:
 		return given, h.hear(asked)
+	case record.OpModule:
+		return given, h.load(ctx, asked)
+	case opChanges:
+		h.inputs.release(asked.Name)
+		return given, nil
 	case opFetch:
 		return given, h.fetch(ctx, asked)
 	case opMap:
@@ -259,6 +272,11 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 	}
 	if asked.Op == record.OpStep && h.checksSteps() {
 		h.turn(asked.Strand, asked.Strand)
+	}
+	if asked.Op == record.OpStep && !asked.onlyLooks() {
+		if err := h.inputs.check(); err != nil {
+			return given, err
+		}
 	}
 	h.reach(asked.Place)
 	if given.Answer, err = h.answer(ctx, asked); err != nil {
@@ -324,6 +342,7 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 		}
 		return answer, err
 	case isComputed(asked.Op) || asked.Op == record.OpOrder:
+		h.follows(&asked.Entry)
 		return nil, nil
 	}
 	return nil, &Difference{Asked: &asked.Entry}

@@ -115,9 +115,9 @@ func (p *playback) play(asked *record.Entry) (*record.Entry, error) {
 	return found, nil
 }
 
-// mayDiffer reports whether a request need not be as in an earlier start: a save, a result, or a value that a step emits.
+// mayDiffer reports whether a request need not be as in an earlier start: a save, a result, a module, or a value that a step emits.
 func (p *playback) mayDiffer(e *record.Entry) bool {
-	return e.Op == record.OpSave || e.Op == record.OpResult ||
+	return e.Op == record.OpSave || e.Op == record.OpResult || e.Op == record.OpModule ||
 		e.Op == record.OpEmit && slices.ContainsFunc(lineage(e.Strand), func(strand string) bool { return p.steps[strand] })
 }
 

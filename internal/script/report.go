@@ -60,9 +60,9 @@ func (o *Outcome) differs(r *record.Record) string {
 		}
 	}
 	recorded := r.Outputs()
-	for _, name := range slices.Sorted(maps.Keys(o.Saved)) {
+	for _, name := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(o.Saved)), maps.Keys(recorded)))) {
 		if ours, theirs := o.Saved[name].SHA256, recorded[name].SHA256; ours != theirs {
-			return fmt.Sprintf("the hash of its file %q is %.16s, and in the job %.16s", name, ours, cmp.Or(theirs, "missing"))
+			return fmt.Sprintf("the hash of its file %q is %.16s, and in the job %.16s", name, cmp.Or(ours, "missing"), cmp.Or(theirs, "missing"))
 		}
 	}
 	switch {

@@ -41,7 +41,7 @@ type Outcome struct {
 	// Output includes the recorded lines of the steps that were read, and Emitted leaves out their values.
 	Output  []record.Line
 	Emitted []Emitted
-	// Saved has the last file of each name, but for those of steps that were read.
+	// Saved has the last file of each name, with those of steps that were read.
 	Saved map[string]record.File
 }
 
@@ -85,7 +85,10 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs
 	end, err := h.run(ctx, python, &b.Manifest, at)
 	outcome := h.outcome
-	outcome.Output, outcome.Saved = output, h.outputs.saved
+	outcome.Output, outcome.Saved = output, map[string]record.File{}
+	for name, e := range h.lastSaved {
+		outcome.Saved[name] = *e.File
+	}
 	switch {
 	case errors.As(err, &outcome.Difference):
 		outcome.State, outcome.Error = Stopped, err.Error()

@@ -220,10 +220,16 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 	if err != nil {
 		return end, err
 	}
-	at, found := b.siteHere(working)
-	if !found {
-		folder := filepath.Join(working, fmt.Sprintf("reprise-job-%d", in.job.Id))
-		defer b.clear(folder)
+	at, found := b.siteHere(working, in.job.Id)
+	if found && b.Manifest.Format >= 3 {
+		h.inputs = watchInputs(b.Manifest.Files, at)
+	} else if !found {
+		folder := filepath.Join(working, fmt.Sprint(copyPrefix, in.job.Id))
+		defer func() {
+			if !errors.Is(context.Cause(ctx), errDismissed) { // The next incarnation may be running there.
+				b.clear(folder)
+			}
+		}()
 		if at, err = b.unpack(ctx, folder, in.options); err != nil {
 			return end, err
 		}

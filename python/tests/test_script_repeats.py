@@ -197,3 +197,37 @@ def test_the_manuals_python_runs_unchanged(scripts):
     (scripts.folder / "examples").symlink_to(ROOT / "examples")
     source = "\n".join(block for block in blocks("docs/python.md", "python") if "client.admin" not in block)
     repeated(scripts, source + "crash()")
+
+
+def test_unordered_results_come_as_they_finish_and_then_as_recorded(scripts):
+    run = repeated(
+        scripts,
+        """
+        import multiprocessing.pool, threading, time
+        go, resumed = threading.Event(), (notes / "once").exists()
+        def task(n): return (time.sleep(n / 5) if resumed else n or go.wait(20), n)[1]
+        with multiprocessing.pool.ThreadPool(2) as pool:
+            print(*(go.set() or n for n in pool.imap_unordered(task, [0, 1])))
+            print(*sorted(pool.imap_unordered(abs, range(5), 2)))
+        client.devices(), crash()
+        """,
+    )
+    assert run.lines == ["1 0", "0 1 2 3 4"]
+
+
+def test_qiskits_passes_states_and_parameters_repeat(scripts):
+    repeated(
+        scripts,
+        """
+        from qiskit import QuantumCircuit, transpile
+        from qiskit.circuit import Parameter, ParameterVector
+        from qiskit.transpiler import CouplingMap, passes
+        from qiskit_aer.quantum_info import AerStatevector
+        theta, phi, ansatz = Parameter("theta"), ParameterVector("phi", 2), QuantumCircuit(3)
+        ansatz.ry(theta, 0), ansatz.rx(2 * theta + phi[0], 1), ansatz.ry(phi[1], 2)
+        compiled = reprise.step(lambda: transpile(ansatz, basis_gates=["rz", "sx"]))()
+        print(AerStatevector(compiled.assign_parameters({theta: 1, phi: [0, 2]})).sample_counts(9999))
+        print(int(passes.SabreLayout(CouplingMap.from_line(3)).seed))
+        client.devices(), crash()
+        """,
+    )

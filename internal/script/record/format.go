@@ -40,6 +40,8 @@ type Manifest struct {
 	Main  string   `json:"main"`
 	Args  []string `json:"args,omitempty"`
 	Files []File   `json:"files"`
+	// Folders names the inputs that are folders.
+	Folders []string `json:"folders,omitempty"`
 	// Threads is how many BLAS, OpenMP and Qiskit may each use.
 	Threads int `json:"threads"`
 	// RetryUnknown has its sessions run a command again if an agent has lost the outcome.
@@ -72,10 +74,11 @@ func (s Share) Strand() string { return fmt.Sprintf("%s/%d", s.Map, s.Number) }
 
 // File is one that the job has in the cluster's store. Name, if it has one, is a path with slashes: for the script, a module or an input, from the script's folder.
 type File struct {
-	Name   string `json:"name,omitempty"`
-	SHA256 string `json:"sha256"`
-	Size   int64  `json:"size"`
-	Input  bool   `json:"input,omitempty"`
+	Name       string `json:"name,omitempty"`
+	SHA256     string `json:"sha256"`
+	Size       int64  `json:"size"`
+	Input      bool   `json:"input,omitempty"`
+	Executable bool   `json:"executable,omitempty"`
 	// Kind is as in ScriptFile.
 	Kind string `json:"kind,omitempty"`
 }
@@ -179,6 +182,7 @@ const (
 	OpOrder   = "order"
 	OpAmend   = "amend"
 	OpResult  = "result"
+	OpModule  = "module"
 )
 
 // Entry is one request of the script, with its answer. It replaces any earlier one at its place.
@@ -200,7 +204,7 @@ type Entry struct {
 	// Answer is JSON text. A long one is stored as AnswerFile.
 	Answer     string `json:"answer,omitempty"`
 	AnswerFile *File  `json:"answer_file,omitempty"`
-	// File is the output that was saved, a step's large result, or what was read of another job.
+	// File is the output that was saved, a step's large result, a module that the manifest lacks, or what was read of another job.
 	File *File `json:"file,omitempty"`
 	// Borrowed says that the answer, or the outcomes, are those of the job that this one continues.
 	Borrowed bool `json:"borrowed,omitempty"`
@@ -219,6 +223,14 @@ func (e *Entry) Files() (files []File) {
 // Output returns the file that the script saved, or nil.
 func (e *Entry) Output() *File {
 	if e.Op != OpSave {
+		return nil
+	}
+	return e.File
+}
+
+// Module returns the one that Python loaded beyond the manifest's, or nil.
+func (e *Entry) Module() *File {
+	if e.Op != OpModule {
 		return nil
 	}
 	return e.File

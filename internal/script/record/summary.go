@@ -117,6 +117,9 @@ func (s *Summary) addEntry(e *Entry, at *reprisev1.Place, when *timestamppb.Time
 	if saved := e.Output(); saved != nil && (len(s.outputs) < MaxOutputs || s.outputs[cut(saved.Name)] != nil) {
 		s.outputs[cut(saved.Name)] = saved.listed()
 	}
+	if module := e.Module(); module != nil && len(s.script.Files) < MaxOutputs {
+		s.script.Files = append(s.script.Files, module.listed())
+	}
 	if e.Op != OpSubmit {
 		return
 	}

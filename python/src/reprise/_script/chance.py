@@ -115,7 +115,7 @@ def small_seed() -> int:
     return fresh_seed() % (1 << 31)
 
 
-def _with_seed(function: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
+def with_seed(function: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
     call = inspect.signature(function).bind(*args, **keywords)
     if "seed" in call.signature.parameters and call.arguments.get("seed") is None:
         call.arguments["seed"] = small_seed()
@@ -124,7 +124,7 @@ def _with_seed(function: Callable[..., Any], *args: Any, **keywords: Any) -> Any
 
 def _change_compiled(module: Any) -> None:
     for name in filter(re.compile(_COMPILED[module.__name__]).search, dir(module)):
-        wrap(module, name, _with_seed)
+        wrap(module, name, with_seed)
 
 
 def _simulate(run: Callable[..., Any], simulator: Any, *args: Any, **options: Any) -> Any:
@@ -133,11 +133,29 @@ def _simulate(run: Callable[..., Any], simulator: Any, *args: Any, **options: An
     return run(simulator, *args, **options)
 
 
+def _seed_state(set_seed: Callable[..., None], state: Any, value: int | None = None) -> None:
+    set_seed(state, small_seed() if value is None else value)
+
+
+def _begin_state(initialize: Callable[..., Any], state: Any, *args: Any, **keywords: Any) -> Any:
+    began = initialize(state, *args, **keywords)
+    if "seed_simulator" not in state.configuration():
+        state.set_seed()
+    return began
+
+
+def _change_states(module: Any) -> None:
+    wrap(module.AerState, "set_seed", _seed_state)
+    wrap(module.AerState, "initialize", _begin_state)
+
+
 def install() -> None:
     wrap(random.Random, "seed", _seed_if_unseeded)
     random.seed = vars(random)["_inst"].seed
     seed_random(MAIN)
     when_imported("numpy.random", _change_numpy)
     when_imported("qiskit_aer.backends.aerbackend", lambda module: wrap(module.AerBackend, "run", _simulate))
+    if host.FORMAT >= 3:
+        when_imported("qiskit_aer.quantum_info.states.aer_state", _change_states)
     for name in _COMPILED:
         when_imported(name, _change_compiled)

@@ -78,7 +78,9 @@ class ScriptClient(Client):
 
 def _identity(args: Json) -> Json:
     """Only the devices bear on a session's outcomes. A stated time, in particular, is often read from the clock."""
-    return {"devices": [each["device"] for each in args.get("together", [args])]}
+    targets = args.get("together", [args])
+    needs = [(args | each).get("needs") for each in targets] if host.FORMAT >= 3 else []
+    return {"devices": [each["device"] for each in targets]} | ({"needs": needs} if any(needs) else {})
 
 
 def _check_option(name: str, value: object) -> None:

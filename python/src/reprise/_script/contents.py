@@ -66,6 +66,12 @@ def contents(value: Any) -> Any:
     return _of_libraries(value) or _pickled(value)
 
 
+def symbols(value: Any) -> list[Any]:
+    if is_instance(value, "qiskit.circuit", "ParameterExpression"):
+        return sorted(value.parameters, key=str)
+    return list(value) if is_instance(value, "qiskit.circuit", "ParameterVector") else []
+
+
 def _pickled(value: Any) -> Any:
     reduce = copyreg.dispatch_table.get(type(value))
     recipe = reduce(value) if reduce else value.__reduce_ex__(4)

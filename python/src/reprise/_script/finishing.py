@@ -1,6 +1,9 @@
 """Has a pool's tasks seem to finish in the recorded order, since a sum of their results depends on it."""
 
+import multiprocessing
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from typing import Any
 
 from . import host
@@ -10,13 +13,14 @@ from .strands import here
 _Call = Callable[..., Any]
 
 
-def _chosen(choose: Callable[[], list[str]], among: dict[str, Any]) -> list[str]:
+def _chosen(choose: Callable[[], list[str]], exists: Callable[[str], bool]) -> list[str]:
     """Returns the tasks that the record has as finished here, or else chooses and records some."""
-    strand = host.strand()
+    if not (strand := here.strand):
+        return choose()
     place = f"{strand.name}/order", strand.next("order")
     if (names := host.ask("order", None, place).answer) is None:
         host.ask("order", None, place, body=(names := choose()))
-    elif not all(name in among for name in names):  # The program is another one.
+    elif not all(map(exists, names)):  # The program is another one.
         names = choose()
     return list(names)
 
@@ -46,7 +50,7 @@ def _as_completed(as_completed: _Call, fs: Iterable[Any], timeout: float | None 
             return []
 
     while pending:
-        if not (names := _chosen(first, pending)):
+        if not (names := _chosen(first, pending.__contains__)):
             raise TimeoutError(f"{len(pending)} (of {len(futures)}) futures unfinished")
         yield _await(pending.pop(names[0]))
 
@@ -55,9 +59,67 @@ def _wait(wait: _Call, fs: Iterable[Any], *args: Any, **keywords: Any) -> Any:
     futures = list(fs)
     if not (named := _by_strand(futures)):
         return wait(futures, *args, **keywords)
-    names = _chosen(lambda: sorted(future._strand for future in wait(futures, *args, **keywords).done), named)
+    names = _chosen(
+        lambda: sorted(future._strand for future in wait(futures, *args, **keywords).done), named.__contains__
+    )
     done = {_await(named.pop(name)) for name in names}
     return wait([])._replace(done=done, not_done=set(named.values()))
+
+
+class _Unordered(Iterator[Any]):
+    """Stands for what ``Pool.imap_unordered`` returns."""
+
+    def __init__(self, numbered: Any) -> None:
+        """Each of the ``numbered`` is a chunk's number, with whether it succeeded and its results or its exception."""
+        self._numbered = numbered
+        self._finished: dict[str, tuple[bool, Any]] = {}
+        self._results: deque[Any] = deque()
+
+    def _receive(self, timeout: float | None) -> None:
+        number, outcome = self._numbered.next(timeout)
+        self._finished[str(number)] = outcome
+
+    def _first(self, timeout: float | None) -> list[str]:
+        with suppress(multiprocessing.TimeoutError):
+            if not self._finished:
+                self._receive(timeout)
+        return list(self._finished)[:1]
+
+    def _awaited(self, name: str) -> bool:
+        """Waits for a chunk, and says whether there is one of that name."""
+        with suppress(StopIteration):
+            while name not in self._finished:
+                self._receive(None)
+        return name in self._finished
+
+    def next(self, timeout: float | None = None) -> Any:
+        if not self._results:
+            if not (names := _chosen(lambda: self._first(timeout), self._awaited)):
+                raise multiprocessing.TimeoutError
+            succeeded, value = self._finished.pop(names[0])
+            if not succeeded:
+                raise value
+            self._results.extend(value)
+        return self._results.popleft()
+
+    __next__ = next
+
+
+def change_pool(module: Any) -> None:
+    if host.FORMAT < 3:
+        module.Pool.imap_unordered = module.Pool.imap  # Any order is a right one, and this one repeats.
+        return
+
+    def imap_unordered(pool: Any, func: _Call, iterable: Any, chunksize: int = 1) -> _Unordered:
+        pool._check_running()
+        if chunksize < 1:
+            raise ValueError(f"chunksize must be 1 or more, and is {chunksize}")
+        results, chunks = module.IMapUnorderedIterator(pool), pool._get_tasks(func, iterable, chunksize)
+        wrap(results, "_set", lambda deliver, number, outcome: deliver(number, (True, (number, outcome))))
+        pool._taskqueue.put((pool._guarded_task_generation(results._job, module.mapstar, chunks), results._set_length))
+        return _Unordered(results)
+
+    module.Pool.imap_unordered = imap_unordered
 
 
 def _change(module: Any) -> None:

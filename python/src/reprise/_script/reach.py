@@ -14,7 +14,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from . import generators, host
-from .contents import contents, portable
+from .contents import contents, portable, symbols
 from .fingerprints import is_own_module
 
 ARGUMENT, _CODE = "argument ", "code"
@@ -42,6 +42,8 @@ class Reach:
         self.values: dict[str, Any] = {}
         self.generators: dict[str, Any] = {}
         """Each key begins with that of the part in which it was met."""
+        self.symbols: dict[Any, str] = {}
+        """Has a key for each of Qiskit's parameters, whose own ids are random."""
         self.words: set[str] = set()
         """The names and texts in the code."""
         self.hidden = ""
@@ -102,6 +104,8 @@ class Reach:
             return [self._walk(self._module(value))]
         if issubclass(kind, type):
             return [self._walk(self._class(value))]
+        for symbol in symbols(value):
+            self.symbols.setdefault(symbol, f"parameter {len(self.symbols)}")
         return [self._walk(kind), self._walk(self._generator(value) or contents(value))]
 
     def _unordered(self, values: Any) -> list[bytes]:

@@ -1,34 +1,40 @@
-"""Pickles a step's result. One that holds a generator of the script's keeps it, as a copy would repeat its numbers."""
+"""Pickles a step's result. It goes on sharing the script's generators and Qiskit's parameters.
+
+A generator's copy would repeat its numbers, and a parameter has another id in each start.
+"""
 
 import pickle
 from collections.abc import Mapping
 from typing import IO, Any
 
 
-def _generator(key: str) -> Any:
-    raise pickle.UnpicklingError(f"only its own script has the generator {key}")
+def _shared(key: str) -> Any:
+    raise pickle.UnpicklingError(f"only its own script has {key}")
 
 
 class Pickler(pickle.Pickler):
-    def __init__(self, file: IO[bytes], generators: Mapping[str, Any]) -> None:
+    def __init__(self, file: IO[bytes], generators: Mapping[str, Any], symbols: Mapping[Any, str]) -> None:
         super().__init__(file, protocol=5)
+        self._symbols, self._symbol_types = symbols, set(map(type, symbols))
         self._keys = {id(each): key for key, each in generators.items()}
         self.named: set[str] = set()
         """The keys of the generators that the result holds."""
 
     def reducer_override(self, value: Any) -> Any:
+        if type(value) in self._symbol_types and value in self._symbols:
+            return _shared, (self._symbols[value],)
         if (key := self._keys.get(id(value))) is None:
             return NotImplemented
         self.named.add(key)
-        return _generator, (key,)
+        return _shared, (key,)
 
 
 class Unpickler(pickle.Unpickler):
-    def __init__(self, file: IO[bytes], generators: Mapping[str, Any]) -> None:
+    def __init__(self, file: IO[bytes], shared: Mapping[str, Any]) -> None:
         super().__init__(file)
-        self._generators = generators
+        self._shared = shared
 
     def find_class(self, module: str, name: str) -> Any:
-        if (module, name) == (__name__, _generator.__name__):
-            return self._generators.__getitem__
+        if (module, name) == (__name__, _shared.__name__):
+            return self._shared.__getitem__
         return super().find_class(module, name)

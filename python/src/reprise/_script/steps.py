@@ -164,7 +164,7 @@ class _Call:
         """Takes the result out of ``held``, so that it is not in memory beside its copy."""
         with tempfile.SpooledTemporaryFile(_MAX_INLINE_BYTES) as file:
             try:
-                pickler = results.Pickler(file, self._generators)
+                pickler = results.Pickler(file, self._generators, self._reach.symbols)
                 pickler.dump((held.pop(), states))
             except (pickle.PicklingError, TypeError, AttributeError) as error:
                 advice = "return what pickle takes"
@@ -185,7 +185,8 @@ class _Call:
             return self._load(file)[0]
 
     def _load(self, file: IO[bytes]) -> Any:
-        return results.Unpickler(file, self._generators).load()
+        symbols = {key: each for each, key in self._reach.symbols.items()}
+        return results.Unpickler(file, self._generators | symbols).load()
 
 
 def _hidden_in(reach: Reach) -> str:

@@ -11,7 +11,7 @@ from functools import cache, partial
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from . import chance, contents, finishing, host, listing, output, outside, transpiling, workers
+from . import chance, contents, finishing, host, inputs, listing, output, outside, transpiling, workers
 from .hooks import when_imported, wrap
 from .strands import POOL, Strand, entered, here
 
@@ -142,7 +142,7 @@ def _change_executor(module: Any) -> None:
 
 
 def _change_pool(module: Any) -> None:
-    module.Pool.imap_unordered = module.Pool.imap  # Any order is a right one, and this one repeats.
+    finishing.change_pool(module)
     wrap(module.Pool, "__init__", _make_pool)
     wrap(module.Pool, "apply_async", _apply)
     wrap(module.Pool, "_guarded_task_generation", _map)
@@ -173,6 +173,7 @@ def install() -> None:
     when_imported("concurrent.futures.process", _change_executor)
     when_imported("multiprocessing.pool", _change_pool)
     if host.FORMAT >= 3:
+        inputs.install()
         listing.install()
         outside.install()
         when_imported("multiprocessing.spawn", lambda module: wrap(module, "get_preparation_data", _preparation))

@@ -1,10 +1,12 @@
 """Makes Qiskit's transpiler give one circuit for one seed, and gives it a seed."""
 
+import inspect
 import sys
 from collections.abc import Callable
 from typing import Any
 
-from .chance import small_seed
+from . import host
+from .chance import small_seed, with_seed
 from .hooks import when_imported, wrap
 
 # In the order in which they are preferred for synthesis.
@@ -46,6 +48,10 @@ def _change(qiskit: Any) -> None:
     if synthesis := getattr(qiskit.transpiler.passes, "TwoQubitPeepholeOptimization", None):
         wrap(synthesis, "__init__", _narrow)
     wrap(qiskit.transpiler.passes.UnitarySynthesis, "__init__", _narrow)
+    for each in vars(qiskit.transpiler.passes).values() if host.FORMAT >= 3 else ():
+        has_own = isinstance(each, type) and "__init__" in vars(each)
+        if has_own and "seed" in inspect.signature(each.__init__).parameters:
+            wrap(each, "__init__", with_seed)
 
 
 def install() -> None:

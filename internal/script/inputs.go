@@ -1,0 +1,114 @@
+package script
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// inputs holds a script that runs among the user's own files to those of its record. A nil one stands for a copy, which needs no watch.
+type inputs struct {
+	began time.Time
+
+	mu sync.Mutex
+	// hashes has those of the record's files, by name.
+	hashes map[string]string
+	// watched has the inputs that the script has not changed itself, by their real paths.
+	watched map[string]*watchedFile
+}
+
+type watchedFile struct {
+	record.File
+	// modified is the time that the file had when it was last seen to be the recorded one.
+	modified time.Time
+}
+
+func watchInputs(files []record.File, at site) *inputs {
+	in := &inputs{began: time.Now(), hashes: map[string]string{}, watched: map[string]*watchedFile{}}
+	for _, file := range files {
+		in.hashes[file.Name] = file.SHA256
+		for _, folder := range []string{at.folder, at.working} {
+			path, _ := filepath.EvalSymlinks(filepath.Join(folder, file.Name)) // Stat then fails too.
+			if found, err := os.Stat(path); err == nil && file.Input {
+				in.watched[path] = &watchedFile{file, found.ModTime()}
+			}
+		}
+	}
+	return in
+}
+
+// release stops watching a file or a folder.
+func (in *inputs) release(path string) {
+	if in != nil {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		maps.DeleteFunc(in.watched, func(each string, _ *watchedFile) bool { return isWithin(each, path) })
+	}
+}
+
+// check fails if the script may have read an input that is not the recorded one.
+func (in *inputs) check() error {
+	if in == nil {
+		return nil
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for path, file := range in.watched {
+		found, err := os.Stat(path)
+		if err == nil && found.Size() == file.Size && found.ModTime().Equal(file.modified) {
+			continue
+		} else if err != nil || copyChecked(path, file.SHA256, io.Discard) != nil {
+			return changedError(file.Name)
+		}
+		file.modified = found.ModTime()
+	}
+	return nil
+}
+
+func changedError(name string) error {
+	return fmt.Errorf("%s has changed since the job recorded it; a resume runs from a copy of the recorded files", name)
+}
+
+// isNew reports whether the record must get a module that Python loads. One that has been written since the start is taken for the script's own work.
+func (in *inputs) isNew(file *record.File, modified time.Time) (bool, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if hash, known := in.hashes[file.Name]; known && hash != file.SHA256 {
+		return false, changedError(file.Name)
+	} else if known || modified.After(in.began.Add(-10*time.Millisecond)) && !modified.After(time.Now()) {
+		return false, nil
+	}
+	in.hashes[file.Name] = file.SHA256
+	return true, nil
+}
+
+// load takes a module beside the script, before Python runs it.
+func (h *host) load(ctx context.Context, asked *request) error {
+	if h.inputs == nil {
+		return nil
+	}
+	found, err := asked.passed.Stat()
+	if err != nil || !fs.ValidPath(asked.Name) {
+		return errBadFile
+	}
+	asked.Entry = record.Entry{Op: record.OpModule, Place: record.Place{Strand: record.MainStrand + "/module:" + asked.Name}, Ask: asked.Name}
+	if err := asked.hashFile(ctx); err != nil {
+		return err
+	}
+	asked.File.Name = asked.Name
+	if isNew, err := h.inputs.isNew(asked.File, found.ModTime()); !isNew {
+		return err
+	}
+	if _, err = h.act(ctx, asked); err == nil && asked.File == nil {
+		return fmt.Errorf("the cluster would not take the module %s: %s", asked.Name, asked.Answer)
+	}
+	return err
+}

@@ -1,0 +1,56 @@
+"""A script's record has the modules and the inputs that it really used."""
+
+import json
+import subprocess
+import sys
+
+from script_runs import finished
+
+
+def test_a_module_is_recorded_however_it_is_imported(scripts, tmp_path):
+    (scripts.folder / "src").mkdir()
+    (scripts.folder / "src/ising.py").write_text("energy = 7")
+    first = scripts.run("""
+        import sys
+        sys.path.append(os.path.dirname(__file__) + "/src")
+        print(__import__("isi" + "ng").energy)
+        client.devices(), crash()
+    """)
+    assert scripts.resume(first.job, folder=tmp_path).lines == ["7"]
+    (scripts.folder / "main.py").write_text((scripts.folder / "main.py").read_text().replace("crash()", "crash(2)"))
+    second = finished(scripts.start("main.py"))
+    (scripts.folder / "src/ising.py").write_text("energy = 88")
+    assert scripts.resume(second.job).lines == ["7"]
+
+
+def test_a_resume_sees_only_the_recorded_inputs(scripts):
+    (data := scripts.folder / "data").mkdir()
+    (data / "solver").write_text("#!/bin/sh\necho 1")
+    (data / "solver").chmod(0o755)
+    source = "import sys; print(os.listdir('data')); os.spawnl(os.P_WAIT, sys.argv[1], 'solver'); crash()"
+    first = scripts.run(source, "--input", "data", "--", data / "solver")
+    (data / "later").touch()
+    assert first.lines == scripts.resume(first.job).lines == ["['solver']", "1"]
+
+
+def test_an_input_that_another_program_changes_interrupts_the_job(scripts):
+    for name in "own", "other":
+        (scripts.folder / name).write_text("1")
+    source = f"""
+        import subprocess
+        pathlib.Path("own").write_text("changed")
+        reprise.step(print)("so far")
+        subprocess.run(["cp", "own", {str(scripts.folder / "other")!r}])
+        print(reprise.step(pathlib.Path("other").read_text)())
+    """
+    first = scripts.run(source, "--input", "own", "--input", "other")
+    assert (first.state, first.lines) == ("interrupted", ["so far"]) and "other has changed" in first.report["error"]
+    assert scripts.resume(first.job).lines == ["so far", "1"]
+
+
+def test_a_rerun_misses_no_output(scripts, cluster, user):
+    job = scripts.run("import sys; reprise.step(reprise.save)('a', 1); sys.argv[1:] or reprise.save('b', 2)").job
+    command = [cluster.binary, "rerun", str(job), "--json", "--as", user, "--python", sys.executable]
+    for arguments, differs in ([], ""), (["--", "short"], 'the hash of its file "b" is missing'):
+        done = subprocess.run(command + arguments, env=scripts._environment, capture_output=True)
+        assert json.loads(done.stdout)["differs"].partition(",")[0] == differs

@@ -71,3 +71,63 @@ def test_finished_rows_and_commands_of_unfinished_batches_are_borrowed(client, a
     held = [each for each in log[passed_on[-1] :] if each.kind == "delivery" and each.epoch < log[-1].epoch]
     assert sum(each.fields["kind"] == "result" for each in held) <= 2  # Each session may be in the middle of one.
     assert all(each.streamed for each in continued.commands())
+
+
+def test_a_session_with_other_needs_borrows_nothing(scripts, go_on):
+    source = """
+        import sys
+        session = client.session(needs={"providers": [sys.argv[1]]})
+        print(session.run(RABI, {"theta": 1}).device.split("/")[0])
+    """
+    assert go_on(scripts.run(source, "--", "alpha").job, "--", "beta").output() == "beta\n"
+
+
+NEEDS = """
+def work():
+    window = book("quantum", 2, needs = {"providers": ["%s"]})
+    run(window, "qubit q; bit c; h q; c = measure q;")
+    return window.device.split("/")[0]
+
+def main(args):
+    spawn(work, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+"""
+
+
+@pytest.mark.known_bug("'alpha' == 'beta'")
+def test_a_booking_with_other_needs_borrows_nothing(client):
+    job = client.submit(source=NEEDS % "alpha")
+    job.result(60)
+    assert job.continue_with(source=NEEDS % "beta").result(60) == "beta"
+
+
+SCALES = """
+def measure():
+    shots, scale = 0, 1
+    message = recv(kind = "message")
+    if message.tag == 1:
+        scale, message = message.value, recv(kind = "message")
+    window = book("quantum", 60)
+    for _ in range(4):
+        outcome = run(window, "qubit[8] q; bit[8] c; h q; c = measure q;", shots = message.value, packed = True)
+        shots += outcome.value["rows"][0]["shots"]
+    release(window)
+    send(pid(0, 0), shots * scale)
+
+def main(args):
+    if part() == 1:
+        spawn(measure, domain = "quantum")
+        send(pid(0, 0), "ready")
+        return
+    send(pid(1, 1), 7, tag = 1)
+    recv()
+    send(pid(1, 1), 100000)
+    return recv().value
+"""
+
+
+@pytest.mark.known_bug("400000 == 2800000")
+def test_a_large_loan_drops_no_message_between_parts(client):
+    job = client.submit(source=SCALES, parts=2)
+    first = job.result(120)
+    assert job.continue_with(source=SCALES).result(120) == first

@@ -77,10 +77,11 @@ class ScriptClient(Client):
 
 
 def _identity(args: Json) -> Json:
-    """Only the devices bear on a session's outcomes. A stated time, in particular, is often read from the clock."""
-    targets = args.get("together", [args])
-    needs = [(args | each).get("needs") for each in targets] if host.FORMAT >= 3 else []
-    return {"devices": [each["device"] for each in targets]} | ({"needs": needs} if any(needs) else {})
+    """Only the choice of devices bears on a session's outcomes. A stated time is often read from the clock."""
+    identity: Json = {"devices": [each["device"] for each in args.get("together", [args])]}
+    if host.FORMAT >= 3 and (needs := (args.get("queue") or {}).get("needs")):
+        identity["needs"] = needs
+    return identity
 
 
 def _check_option(name: str, value: object) -> None:

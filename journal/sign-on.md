@@ -29,9 +29,9 @@ old file and the journal can read the refresh tokens of that login. `logout` doe
 
 ## Rules
 
-- **Outages.** An OAuth error about the person, or the loss of all groups, ends the token at once. Any other failure extends it, up to `outage_grace` past the lifetime of the provider's last word. Nodes ask the provider nothing when they start.
+- **Outages.** An OAuth error about the person, or the loss of all groups, ends the token at once. No answer, a status of 408, 429 or 5xx, or an OAuth error that says the same, extends it, up to `outage_grace` past the lifetime of the provider's last word. Meanwhile it makes no token, not even a short one, which could make another. Any other failure leaves it to expire, and it can still be renewed. Nodes ask the provider nothing when they start.
 - **Clocks.** Gateways judge expiry by their own clocks, as for certificates, since logical time stands still without a majority.
-- **Names.** Many providers let people change `preferred_username`. So the grid ties a name to the first subject of each issuer that logs in with it. `operator` and the names in `projects` are reserved, and `email` counts only if it is verified. A name that has had plain tokens goes only to one who shows a valid token of that name. Revoking frees no name unless the operator asks, since the name's jobs pass with it.
+- **Names.** Many providers let people change `preferred_username`. So the grid gives each issuer and subject one name, their first. `operator` and the names in `projects` are reserved, and `email` counts only if it is verified. A name that has had tokens, owns jobs or has a quota with other members goes only to one who shows a valid token of that name. Revoking frees no name unless the operator asks, since the name's jobs pass with it.
 - **Projects** belong to the person, and not to a token, so a job keeps its payer after its owner's token has gone. They change at the next login or renewal.
 - **Schedules** outlive tokens, as a nightly calibration must outlast a holiday. `token revoke --user` ends them. A provider's refusal does not, since it also refuses when its own session is over.
 - **Renewals are not pushed** to gateways, since news of tokens holds up every request until the table is read again. Busy gateways read it each second.
@@ -68,7 +68,6 @@ No commercial provider has been tried.
 | 13 commands that read a job, as an operator | Each was logged. |
 | `acts` over 4,500 epochs with 10,000 jobs | 0.12 s, on two shared cores |
 
-Names that differ by case are different people. A name that was only ever used through `--as` is not kept, and a new issuer binds
-names anew. Someone who leaves a group, and then uses only a plain token, keeps their last login's projects until `token revoke --user`.
+Names that differ by case are different people. A name that is only in a share or a quota goes to the first newcomer with it. Someone who leaves a group, and then uses only a plain token, keeps their last login's projects until `token revoke --user`.
 
 Sign-on had weakened no test. Two now free a name by asking for that.

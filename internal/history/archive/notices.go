@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
@@ -41,12 +42,38 @@ type Board struct {
 	known Notices
 }
 
+const noticesPrefix = "notices-"
+
 // noticeName matches no temporary file.
 var noticeName = regexp.MustCompile(`^(refusals|growth|token)[-_][0-9A-Za-z_-]+$`)
 
 // Board returns a cluster's notices. Scope keeps apart those of clusters that have the same name, as all of earlier releases do.
 func (a *Archive) Board(cluster Cluster, scope string) *Board {
-	return &Board{archive: a, cluster: cluster, folder: fmt.Sprintf("notices-%016x/", model.Checksum([]byte(scope))), held: map[string]bool{}}
+	return &Board{archive: a, cluster: cluster, folder: fmt.Sprintf("%s%016x/", noticesPrefix, model.Checksum([]byte(scope))), held: map[string]bool{}}
+}
+
+// InheritRevocations copies the notices of revoked tokens from the archive that a cluster is restored from, whose history may lack them.
+// It takes those of every scope, since the old configuration may be lost.
+func (a *Archive) InheritRevocations(ctx context.Context, scope string, from *Archive) error {
+	scopes, err := from.list(ctx, noticesPrefix)
+	for _, old := range scopes {
+		prefix := noticesPrefix + old + "/token-"
+		ids, err := from.list(ctx, prefix)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			token := new(journalpb.Token)
+			if err := from.readMessage(ctx, prefix+id, token); errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
+				slog.Warn("the notice of a revocation cannot be read; check that the restored cluster lists the token as revoked", "token", id)
+			} else if err != nil {
+				return from.unreadable(err)
+			} else if err := a.ensureMessage(ctx, a.Board(nil, scope).folder+"token-"+id, token, new(journalpb.Token)); err != nil {
+				return err
+			}
+		}
+	}
+	return err
 }
 
 // Post writes those of the notices that the archive is not known to have, and deletes those of lapsed tokens. With neither, it makes no request.

@@ -23,3 +23,23 @@ func TestOnlyTheNoticesOfLapsedTokensAreDeleted(t *testing.T) {
 		t.Errorf("the archive has %v", left.Tokens)
 	}
 }
+
+func TestARestoredArchiveInheritsRevocations(t *testing.T) {
+	open := func(cluster *owner) *Archive {
+		folder := t.TempDir()
+		cluster.start(t, folder, model.ControlLane).awaitCompacted(t)
+		kept, err := Open(folder)
+		noError(t, err)
+		return kept
+	}
+	old, restored := &owner{id: "old"}, &owner{id: "restored"}
+	from, own := open(old), open(restored)
+	defer from.Close()
+	defer own.Close()
+	noError(t, from.Board(old, "old").Post(t.Context(), Notices{Tokens: []*journalpb.Token{{Id: "olga"}}}))
+	noError(t, own.InheritRevocations(t.Context(), "restored", from))
+	got, err := own.Board(restored, "restored").Read(t.Context())
+	if noError(t, err); len(got.Tokens) != 1 || got.Tokens[0].Id != "olga" {
+		t.Errorf("the archive has %v", got.Tokens)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 // mostGrowth is how far the old cluster may go on between the first node of a rehearsal and the last.
@@ -137,6 +138,9 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	if err != nil {
 		return End{}, err
 	}
+	if err := own.InheritRevocations(ctx, o.noticesScope(), from.Archive()); err != nil {
+		return End{}, err
+	}
 	builder := from.rebuilder(plan, o.Node)
 	gap, err := builder.writeHistory(ctx, o.Partial)
 	if err != nil {
@@ -180,6 +184,13 @@ func (o Options) copyHistory(ctx context.Context, from *source, plan *historypb.
 		}
 		return nil
 	})
+}
+
+// noticesScope is the one in which the restored nodes will look.
+func (o Options) noticesScope() string {
+	var first pki.TokenHash
+	copy(first[:], o.FirstToken)
+	return cmp.Or(o.Cluster, first.String())
 }
 
 // open reads the old archive as the first node saw it, if this is a later one, since it may still be growing.

@@ -115,6 +115,7 @@ from, and *early trials* are the measurements behind it.
 | [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |
 | [full-disks](full-disks.md) | A full node asks for the checkpoint that frees it |
 | [search](search.md) | Columns in the catalog, how devices and settings reach it, and a metric across runs |
+| [members-by-reference](members-by-reference.md) | One act for an array and its members, and lists without the catalog's lock |
 | [amendments](amendments.md) | Changing tags and sharing at any age, and taking access back |
 | [evidence](evidence.md) | What to sign, and what a file must not reveal |
 | [age](age.md) | Why repairs and restores hardly slow with age, and what a disaster loses |
@@ -128,6 +129,7 @@ from, and *early trials* are the measurements behind it.
 | [python-sessions](python-sessions.md) | A session as an ordinary job |
 | [scripts](scripts.md) | A Python script as one job: its record, how a request is known again, and making Qiskit repeat |
 | [reading-scripts](reading-scripts.md) | `interrupted`, diff and why for scripts, and the sandbox of a rerun |
+| [same-work](same-work.md) | When a recorded step or a helper's call is used, and how mapped calls and tasks are seeded |
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
 | [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |
 | [mapped-steps](mapped-steps.md) | Steps on several runners, by replaying the script |
@@ -197,5 +199,5 @@ from, and *early trials* are the measurements behind it.
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [review](review.md) | What a close reading found that no seed could |
 
-[bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The manual lists [those that are open](../docs/known-issues.md).
+[bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues), and [workarounds](workarounds.md) what helps.
 [experiments/](experiments/README.md) keeps the code of the designs that lost, and of fixes that were tried and left out.

@@ -25,4 +25,4 @@ def pytest_runtest_call(item: pytest.Item) -> Generator[None, None, None]:
         if not re.search(reason, f"{type(error).__name__}: {error}"):
             raise
         pytest.xfail(f"known bug: {reason}")
-    pytest.fail("the known bug did not show; if it is fixed, remove this mark and its line in docs/known-issues.md")
+    pytest.fail("the known bug did not show; if it is fixed, remove this mark and its line in the README")

@@ -44,7 +44,7 @@ func judge(output []byte, ended error, reason *regexp.Regexp) error {
 	var exit *exec.ExitError
 	switch {
 	case ended == nil:
-		return errors.New("the known bug did not show; if it is fixed, remove this mark and its line in docs/known-issues.md")
+		return errors.New("the known bug did not show; if it is fixed, remove this mark and its line in the README")
 	case !errors.As(ended, &exit):
 		return ended
 	case !reason.Match(output):

@@ -10,11 +10,11 @@ from pathlib import Path
 
 from cluster import PATIENCE_S, Cluster
 
-# A script dies at each `crash(name)` once.
+# A script dies at each `crash(name)` once, but not in a sandbox, which shows it no notes.
 PRELUDE = """\
-import os, pathlib, reprise; client = reprise.connect(); notes = pathlib.Path(os.environ["NOTES"])
+import os, pathlib, reprise; client = reprise.connect(); notes = pathlib.Path(os.getenv("NOTES", ""))
 RABI = "input float theta; qubit q; bit c; rx(theta) q; c = measure q;"
-def crash(name="once"): (notes / str(name)).exists() or [(notes / str(name)).touch(), os.killpg(0, 9)]
+def crash(name="once"): not notes.name or (mark := notes / str(name)).exists() or [mark.touch(), os.killpg(0, 9)]
 """
 PRELUDE_LINES = PRELUDE.count("\n")
 

@@ -20,7 +20,16 @@ def go_on(cluster, client, scripts, user, monkeypatch):
     def go_on(job, *arguments):
         with chdir(scripts.folder):
             said = cluster.cli(
-                "rerun", job, "--as", user, "--python", sys.executable, "--json", "--continue", *arguments
+                "rerun",
+                job,
+                "--as",
+                user,
+                "--python",
+                sys.executable,
+                "--json",
+                "--continue",
+                "--no-sandbox",
+                *arguments,
             )
         return client.job(json.loads(said.splitlines()[-1])["job"])
 

@@ -25,7 +25,6 @@ CIRQ = """
 @pytest.mark.parametrize(("source", "rows"), [(MITIGATION, 6 * 32), (CIRQ, 2)], ids=["mitigation", "cirq"])
 def test_a_resume_and_a_rerun_repeat_without_device_time(scripts, client, cluster, monkeypatch, source, rows):
     monkeypatch.setenv("PATH", cluster.environment["PATH"])
-    monkeypatch.setenv("NOTES", str(scripts.notes))
     first, _ = scripts.to_the_end(source)
     job = client.job(first.job)
     assert len(first.lines) == 2 and job.output().splitlines() == first.lines

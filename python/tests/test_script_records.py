@@ -200,7 +200,7 @@ def test_anothers_script_sees_nothing_of_yours_even_if_you_act_for_its_owner(clu
     environment = {"SECRET": "kept", "PYTHONPATH": str(modules), "REPRISE_CONFIG": str(token)}
 
     def rerun(*flags):
-        return cli("rerun", job, *flags, status=1, **environment)
+        return cli("rerun", job, *flags, status=int("--continue" in flags), **environment)
 
     assert rerun("--no-sandbox").stdout == "[True, True] kept\nTrue\n"
     assert rerun().stdout == rerun("--as=stranger").stdout == "[False, False] None\nFalse\n"

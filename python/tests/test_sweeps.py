@@ -179,7 +179,6 @@ def test_diff_names_the_row_that_changed(client, cluster, noiseless):
 
 def test_a_script_resumes_in_a_spread_sweep_and_is_rerun(scripts, client, cluster, slow, monkeypatch):
     monkeypatch.setenv("PATH", str(cluster.binary.parent), prepend=":")
-    monkeypatch.setenv("NOTES", str(scripts.notes))
     runs = scripts.to_the_end("""
         import json, numpy as np
         from qiskit import QuantumCircuit

@@ -211,7 +211,9 @@ func upgradeUnderLoad(r release, old, u user, stop func()) {
 	u.faults("--job", far).is("#", 0)
 	var reasons []string
 	for _, fault := range u.faults().root.([]any) {
-		if reason := (value{u.T, fault}).text("reason"); !strings.HasPrefix(reason, "agent_") {
+		f := value{u.T, fault}
+		// From semantics 4, an agent that is stopped cleanly says so.
+		if reason := f.text("reason"); !strings.HasPrefix(reason, "agent_") && (r.semantics < 4 || reason != "provider_outage" || !strings.HasSuffix(f.text("detail"), " was stopped")) {
 			reasons = append(reasons, reason)
 		}
 	}

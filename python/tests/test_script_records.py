@@ -207,6 +207,20 @@ def test_anothers_script_sees_nothing_of_yours_even_if_you_act_for_its_owner(clu
     assert "--no-sandbox" in rerun("--as=stranger", "--continue").stderr
 
 
+SHARES = """
+import multiprocessing, tempfile
+with multiprocessing.Lock(), tempfile.TemporaryFile(dir="/tmp") as file:
+    print(file.write(b"scratch"))
+"""
+
+
+def test_anothers_script_has_locks_and_temporary_files_as_on_a_runner(cli, tmp_path):
+    (tmp_path / "shares.py").write_text(SHARES)
+    cli("token", "create", "locker", "--out=locker.json")
+    job = last_json(cli("run", "shares.py", "--json", REPRISE_CONFIG="locker.json"))["job"]
+    assert cli("rerun", job).stdout == "7\n"
+
+
 @pytest.mark.parametrize("name", ["format1", "format2"])
 def test_a_record_of_each_format_still_verifies_and_reruns(cli, name):
     """Never make the files again. The script crashed once, and used a module, an input, a pool, a step, the clock."""

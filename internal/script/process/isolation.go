@@ -48,12 +48,15 @@ var noMounts = []string{"--unshare-user", "--disable-userns"}
 // PrepareIsolation returns ErrNoSandbox unless this machine can give a script an Isolation.
 func PrepareIsolation(ctx context.Context) error { return prepareSandbox(ctx, noMounts...) }
 
+// temporary are the folders in which any program expects to write. Python's locks between processes lie in the second.
+var temporary = []string{"/tmp", "/dev/shm"}
+
 // scratch lists the folders in which an isolated script can write. They lie in memory, so it cannot fill a node's disk.
 func (s *Script) scratch() []string {
 	if s.Isolation == nil {
 		return nil
 	}
-	return []string{"/tmp", "/dev/shm", s.Dir}
+	return append(slices.Clone(temporary), s.Dir)
 }
 
 // prefix returns what to put before a script's command.

@@ -13,7 +13,7 @@ var ErrNoSandbox = errors.New("another's script runs in a sandbox, which needs b
 var apart = []string{"--unshare-all", "--cap-drop", "ALL", "--new-session", "--die-with-parent", "--dev", "/dev", "--proc", "/proc"}
 
 // sandbox returns what to put before a script's command, and its environment. It sees what it would on a runner,
-// but writes in its real working folder, and in a scratch folder.
+// but writes in its real working folder, and in scratch folders.
 func (p *Python) sandbox(ctx context.Context, s *Script, scratch string) (prefix, environment []string, err error) {
 	if err := prepareSandbox(ctx); err != nil {
 		return nil, nil, err
@@ -26,6 +26,10 @@ func (p *Python) sandbox(ctx context.Context, s *Script, scratch string) (prefix
 	if folder := filepath.Dir(s.Path); folder != s.Dir {
 		i.Shown = append(i.Shown, folder)
 	}
-	prefix = i.view(p, [][]string{{"--bind", s.Dir, s.Dir}, {"--bind", scratch, scratch}})
+	var mounts [][]string
+	for _, folder := range temporary {
+		mounts = append(mounts, []string{"--tmpfs", folder})
+	}
+	prefix = i.view(p, append(mounts, []string{"--bind", s.Dir, s.Dir}, []string{"--bind", scratch, scratch}))
 	return append(prefix, "--chdir", s.Dir, "--"), append(i.environment(p), "HOME="+scratch, "TMPDIR="+scratch), nil
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,14 +39,7 @@ func containsFold(text, lowerPart string) bool {
 // SearchJobs returns a page of the caller's jobs that match.
 func (v views) SearchJobs(ctx context.Context, r *connect.Request[reprisev1.SearchJobsRequest]) (*connect.Response[reprisev1.SearchJobsResponse], error) {
 	request := &reprisev1.ListJobsRequest{Before: r.Msg.Before, Limit: min(page(r.Msg.Limit), MaxPage-1) + 1, LiveOnly: len(r.Msg.States) > 0}
-	if text := strings.TrimSpace(r.Msg.Text); strings.ContainsAny(text, "=<>~") {
-		request.Where = []string{text}
-	} else if text != "" {
-		request.Where = []string{fmt.Sprintf("name ~ %[1]q or owner ~ %[1]q or group ~ %[1]q", text)}
-		if id, err := strconv.ParseUint(text, 10, 64); err == nil {
-			request.Where[0] += fmt.Sprint(" or id = ", id)
-		}
-	}
+	request.Where = conditionsOf(strings.TrimSpace(r.Msg.Text))
 	var states []string
 	for _, state := range slices.Compact(slices.Sorted(slices.Values(r.Msg.States))) {
 		states = append(states, "state = "+strings.ToLower(strings.TrimPrefix(state.String(), "JOB_STATE_")))

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -112,6 +113,13 @@ func (s *Search) addUnshown(passing, among *Places, t test, column func(field st
 	switch tag, isTag := strings.CutPrefix(t.field, "tags."); {
 	case inJSON(t.field):
 		passing.addPassing(column(skippedField), among, func(v value) bool { return within(t.field, string(v[1:])) })
+		passing.addPassing(column(t.field), among, func(v value) bool { // Earlier releases stored a script's .5 as a text.
+			if v[0] != textKind || len(v) == 1 || v[1] > '9' {
+				return false
+			}
+			x, err := strconv.ParseFloat(string(v[1:]), 64)
+			return err == nil && t.holds(value(nil).number(x, ""))
+		})
 	case t.field == readerField:
 		passing.addPassing(column(parentField), among, s.sharesMembers)
 	case isTag:

@@ -2,6 +2,7 @@ package search
 
 import (
 	"encoding/json"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -40,9 +41,15 @@ func ScriptArgs(job *reprisev1.Job) string {
 	return string(text)
 }
 
+// looseNumber matches the spellings of a number that JSON lacks, but for leading zeros, which belong to names.
+var looseNumber = regexp.MustCompile(`^[+-]?((0|[1-9]\d*)\.\d*|\.\d+)([eE][+-]?\d+)?$`)
+
 func typed(word string) any {
-	if _, err := strconv.ParseFloat(word, 64); err == nil && json.Valid([]byte(word)) {
-		return json.Number(word)
+	x, err := strconv.ParseFloat(word, 64)
+	if unsigned := strings.TrimPrefix(word, "+"); err == nil && json.Valid([]byte(unsigned)) {
+		return json.Number(unsigned)
+	} else if err == nil && looseNumber.MatchString(word) {
+		return x
 	}
 	return word
 }

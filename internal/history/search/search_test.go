@@ -62,6 +62,7 @@ var verdicts = map[string]bool{
 	"device = b/0 and settings.error > 0.05": true, "device = a/0 and settings.error > 0.05": false, "(device = a/0 or device ~ b/) and settings.error > 0.05": true,
 	"args": true, "args.long": true, "args.a.b": true, "args.long != 1": true, "args.long > 1": false, "settings": true, "args.r.0": false,
 	"fault = 6": true, "fault.reason = device_crash and fault.device = a/0": true, "fault.reason = program_error and fault.device = a/0": false,
+	"hold": false, "hold = False": true, "hold != true": true,
 	"id = 1 and id = 2 or id = 7": true, "id = 1 and (id = 2 or id = 7)": false,
 }
 
@@ -74,6 +75,21 @@ func TestConditions(t *testing.T) {
 	query, _ := search.Parse([]string{"device = z/0", "settings.error > 1"}, now)
 	if !finds(t, query, &reprisev1.Job{Id: 1, DevicesOmitted: true}) {
 		t.Error("a job whose devices are not all listed is ruled out")
+	}
+}
+
+func TestAScriptsNumberIsFoundHoweverItIsSpelled(t *testing.T) {
+	query, _ := search.Parse([]string{"args.rate = 0.001"}, now)
+	for word, want := range map[string]bool{".001": true, "+0.001": true, "1.e-3": true, "1e-3": true, ".002": false, ".001s": false} {
+		script := &reprisev1.Job{Id: 1, Spec: &reprisev1.JobSpec{ArgsJson: `{"script":{"format":2,"args":["--rate","` + word + `"]}}`}}
+		var earlier search.Chunk
+		var candidates search.Places
+		earlier.Add(&reprisev1.Job{Id: 1, Spec: &reprisev1.JobSpec{ArgsJson: `{"rate":"` + word + `"}`}})
+		columns := maps.Collect(earlier.Columns(func(string) search.Column { return nil }))
+		query.In(source{}).Candidates(&candidates, func(field string) search.Column { return columns[field] })
+		if finds(t, query, script) != want || (candidates != search.Places{}) != want {
+			t.Errorf("%s is not %v", word, want)
+		}
 	}
 }
 

@@ -35,7 +35,6 @@ A lease on each cached job would have cost a question a second for each of tens 
 ## What is left
 
 - An amendment that a recovery gives up, or that lies in a damaged stretch of the archive, is lost like any other input. If it was an `unshare`, the job is shared again.
-- A watcher does not hear of an amendment to a job that the grid has forgotten.
 
 ## Second reading
 

@@ -3,7 +3,7 @@
 ## One call, one reply
 
 A plain HTTP caller needed a stream for replies. Returning "the session's next reply" would be wrong: a late or second reply to an earlier message, or the
-twin's copy of one, would pass for the answer, and programs need not repeat tags. So such a message gets an address of its own, made from its session, part
+twin's copy of one, would pass for the answer, and programs need not repeat tags. So such a message gets an address of its own, made from its session, job, part
 and number. Relays route by its high bits, so a gateway listens once for a session and not once for each call. The address is the same in a retry,
 which therefore finds the reply in the job's log. The lane says when an offer was a repeat, so that only retries search the past.
 

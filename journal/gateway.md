@@ -87,7 +87,7 @@ An answer counts twice its size while it is sent, or three times as JSON. A conn
 - A message to a job that has ended, and is over five minutes old, is first looked up in the journal. If that takes over 2 s it is refused; a recent `after_epoch` makes it quick.
 - A call returns the asked job's first reply to its message; within one epoch, the asked part's comes first. In a retry, or a job of several parts, only the log can tell which was first, so the call waits for verification. It need not wait if, at the first try, the asked part replies in the message's own epoch. Use a stream where that delay matters, or if a service gives the reply.
 - A node may take a moment to check a job's first reply, and other jobs' replies pass it meanwhile.
-- `WatchJobs` may be resumed after more than 30 s. You may then hear again of a shared or untrusted job that ended up to ten minutes before your epoch. If you are cut off inside such a list of over 1 MiB, you may hear a live job's earlier states again, but none after its end.
+- `WatchJobs` may be resumed after more than 30 s. You may then hear again of an untrusted job that ended up to ten minutes before your epoch, and after a long absence of any that was ever amended.
 - `WatchJobs` and `Replies` end with `unavailable` when their node has seen no new epoch for 3 s, and `Logs` when no replica has answered for 15 s. A `Replies` stream that falls 32 MiB behind is ended. So is any request that has read nothing for 2 s, once its caller's unread answers pass 64 MiB or the node's room is half used.
 - A lane remembers up to 1,048,576 pairs of a session and a part, each for at least ten minutes, so it takes about 1,600 new ones a second. A job that has a third as many as the lane has left gets no new ones, so keep one session for many messages.
 - One `Send` gets at most 32 MiB of replies. Past that it fails with `failed_precondition`, and smaller repeats of the same messages get them. `reprise send --request-id --reply` prints the first reply only once it is verified.

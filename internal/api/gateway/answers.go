@@ -122,13 +122,18 @@ var errUnanswered = errors.New("the messages are saved, but a job has ended with
 
 // findReplies follows the logs of the questions' jobs until each question has its reply there.
 func (g *Gateway) findReplies(ctx context.Context, req *reprisev1.SendRequest, questions []uplink.Question, from uint64) error {
-	open := map[uint64]map[uplink.Question]uint32{}
+	source, err := sessionAddress(ctx, req.Session)
+	if err != nil {
+		return err
+	}
+	open, former := map[uint64]map[uplink.Question]uint32{}, map[uplink.Question]uplink.Question{}
 	for _, m := range req.Messages {
 		if !m.WantReply {
 			continue
 		} else if open[m.Job] == nil {
 			open[m.Job] = map[uplink.Question]uint32{}
 		}
+		former[uplink.Question{Job: m.Job, Address: model.OwnAddress(source, 0, int(m.Part), m.Seq)}] = questions[0]
 		open[m.Job][questions[0]], questions = m.Part, questions[1:]
 	}
 	readers, ctx := errgroup.WithContext(ctx)
@@ -136,7 +141,7 @@ func (g *Gateway) findReplies(ctx context.Context, req *reprisev1.SendRequest, q
 	for id, unanswered := range open {
 		readers.Go(func() error {
 			for ; ctx.Err() == nil; history.Sleep(ctx, busyHint) {
-				err := g.findRepliesOf(ctx, id, unanswered, from)
+				err := g.findRepliesOf(ctx, id, unanswered, former, from)
 				if code := connect.CodeOf(public(ctx, err)); errors.Is(err, errUnanswered) || code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
 					return err
 				}
@@ -150,7 +155,8 @@ func (g *Gateway) findReplies(ctx context.Context, req *reprisev1.SendRequest, q
 var errAnswered = errors.New("answered")
 
 // findRepliesOf is given the part that each question was put to. Of the replies in one epoch, that part's come first.
-func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[uplink.Question]uint32, from uint64) error {
+// A message that an earlier release saved has its former address.
+func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[uplink.Question]uint32, former map[uplink.Question]uplink.Question, from uint64) error {
 	// found holds the best reply so far, until its epoch has been read whole.
 	found := map[uplink.Question]*reprisev1.Reply{}
 	request := &reprisev1.LogsRequest{Job: id, FromEpoch: from, Kinds: []string{"sent"}, Follow: true}
@@ -159,6 +165,13 @@ func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[u
 			for _, record := range block.Records {
 				sent := record.GetSent()
 				q := uplink.Question{Job: id, Address: sent.GetAddress()}
+				if part, open := unanswered[former[q]]; open {
+					if has, err := g.hasAddress(ctx, q, part, from, block.Epoch); err != nil {
+						return err
+					} else if has {
+						q = former[q]
+					}
+				}
 				asked, open := unanswered[q]
 				if best := found[q]; open && (best == nil || best.Epoch == block.Epoch && best.Part != asked && block.Part == asked) {
 					found[q] = &reprisev1.Reply{Job: id, Part: block.Part, Number: sent.Number, Epoch: block.Epoch, Tag: sent.Tag, Payload: sent.Payload}
@@ -184,4 +197,24 @@ func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[u
 		return errUnanswered
 	}
 	return err
+}
+
+// hasAddress reports whether a client's message to a part, in some epochs, has a question's address.
+func (g *Gateway) hasAddress(ctx context.Context, q uplink.Question, part uint32, from, through uint64) (has bool, _ error) {
+	job, err := g.outline(ctx, q.Job)
+	if err != nil {
+		return false, err
+	}
+	cell := model.CellOf(model.JobID(q.Job), int(part), job.lanes)
+	err = g.history.SparseTape(ctx, cell, max(model.Epoch(from), job.start), model.Epoch(through), func(inputs []byte) error {
+		for in := range model.Inputs(inputs) {
+			if in.Kind == model.KindClient {
+				for item := range model.Items(in.Body) {
+					has = has || item.Reservation == q.Address
+				}
+			}
+		}
+		return nil
+	})
+	return has, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // It answers each of two callers with the other's value.
@@ -93,6 +94,55 @@ func TestACallTakesNoLaterReplyForOneThatWasLost(t *testing.T) {
 			if got := must(c.client(c.token, endpoint).API().Send(t.Context(), connect.NewRequest(request))).Msg.Replies[0]; got.Number != 1 {
 				t.Errorf("the call returns %v", got)
 			}
+		}
+	}
+}
+
+// The service takes an address from its caller, and replies to that before it answers its own client.
+const (
+	finishingService = "def main(args):\n    m = recv(kind = 'call')\n    reply(m.origin)\n    own = recv(kind = 'client')\n    reply(m.value, 'passed')\n    reply(own.origin, 'own')\n    recv()\n"
+	handingOver      = "def main(args):\n    m = recv()\n    call('s', m.origin)\n    reply(m.origin, 'accepted')\n    recv()\n"
+)
+
+func TestACallGetsNoReplyThatIsMeantForAnotherJobsMessage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api, g := c.operator, c.gateways[0]
+	for session, savedEarlier := range map[string]bool{"now": false, "across an upgrade": true} {
+		service := must(api.Submit(t.Context(), &reprisev1.SubmitRequest{Spec: &reprisev1.JobSpec{Serves: "s"}, Source: finishingService}))
+		job := must(api.Submit(t.Context(), &reprisev1.SubmitRequest{Spec: &reprisev1.JobSpec{Links: []string{"s"}}, Source: handingOver}))
+		if ctx := c.asOperator(g); savedEarlier {
+			source := must(sessionAddress(ctx, session))
+			item := model.Item{Flags: model.FlagWantReply, Reservation: model.OwnAddress(source, 0, 0, 1)}
+			var inputs pieces
+			inputs.add(&model.Input{
+				Kind: model.KindClient, Cell: model.CellOf(model.JobID(job.Id), 0, int(job.Lanes)), Source: source, Seq: 1, Epoch: model.Epoch(job.StartEpoch), Body: item.Append(nil),
+			})
+			must(g.save(ctx, inputs))
+		}
+		for _, id := range []uint64{job.Id, service.Id, service.Id, job.Id} {
+			request := &reprisev1.SendRequest{Session: session, WaitMs: 20_000, Messages: []*reprisev1.ClientMessage{{Job: id, Seq: 1, WantReply: true}}}
+			got := must(client.CallSlow(t.Context(), api, time.Second, client.API.Send, request)).Replies[0].Payload.GetJson()
+			if want := map[uint64]string{job.Id: `"accepted"`, service.Id: `"own"`}[id]; got != want {
+				t.Errorf("%s: job %d answers %s, want %s", session, id, got, want)
+			}
+		}
+		call(t, api, client.API.Cancel, &reprisev1.CancelRequest{Job: service.Id})
+		must(api.Wait(t.Context(), service.Id))
+	}
+}
+
+// A message may lie in the very epoch that its after_epoch names, and a reading begins with the next.
+func TestAFirstReplyIsReadFromBeforeItsMessagesEpoch(t *testing.T) {
+	t.Parallel()
+	api := startCluster(t).operator
+	job := submit(t, api, echoProgram)
+	message := &reprisev1.ClientMessage{Job: job.Id, Seq: 1, WantReply: true}
+	saved := call(t, api, client.API.Send, &reprisev1.SendRequest{Session: "s", AfterEpoch: job.StartEpoch, Messages: []*reprisev1.ClientMessage{message}})
+	for after, want := range map[uint64]int{job.StartEpoch - 1: 1, saved.Epoch: 0} {
+		request := &reprisev1.ReadRepliesRequest{Sessions: []string{"s"}, ThroughNow: true, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: job.Id, AfterEpoch: after}}}
+		if got := loggedReplies(t, api, request); len(got) != want {
+			t.Errorf("the message is saved by epoch %d, and after epoch %d the replies are %q", saved.Epoch, after, got)
 		}
 	}
 }

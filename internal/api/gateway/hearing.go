@@ -154,8 +154,9 @@ type trail struct {
 	after, through model.Epoch
 
 	mu sync.Mutex
-	// callers has the earliest of those in which each other job called this one.
-	callers map[uint64]model.Epoch
+	// callers has the earliest of those in which each other job called this one. Those of unsorted may only have answered it.
+	callers  map[uint64]model.Epoch
+	unsorted []uint64
 }
 
 // errHeard ends a search that has found a way.
@@ -257,16 +258,16 @@ func (g *Gateway) probe(ctx context.Context, session uint64, cell model.CellID) 
 
 // read extends trails to the epochs after one and through another.
 func (s *search) read(ctx context.Context, trails []*trail, after, through model.Epoch) error {
-	readers, ctx := errgroup.WithContext(ctx)
+	readers, reading := errgroup.WithContext(ctx)
 	readers.SetLimit(parallelTapes / 4) // One long search must leave room for the others.
 	back := func(t *trail) model.Epoch { return min(t.after, max(after, s.hearing.horizon(t)-1)) }
 	for _, t := range trails {
 		for part := range t.job.parts {
 			readers.Go(func() error {
-				if err := s.readPart(ctx, t, part, t.through, through); err != nil {
+				if err := s.readPart(reading, t, part, t.through, through); err != nil {
 					return err
 				}
-				return s.readPart(ctx, t, part, back(t), t.after)
+				return s.readPart(reading, t, part, back(t), t.after)
 			})
 		}
 	}
@@ -274,8 +275,26 @@ func (s *search) read(ctx context.Context, trails []*trail, after, through model
 		return err
 	}
 	for _, t := range trails {
+		if err := s.dropAnswerers(ctx, t); err != nil {
+			return err
+		}
 		t.after, t.through = back(t), max(t.through, through)
 	}
+	return nil
+}
+
+// dropAnswerers keeps as callers the senders that link to the job, since a stamp does not tell a call from an answer.
+func (s *search) dropAnswerers(ctx context.Context, t *trail) error {
+	senders, err := s.hearing.g.outlines(access.SeeingAll(ctx), t.unsorted, func(error) bool { return false })
+	if err != nil {
+		return err
+	}
+	for i, id := range t.unsorted {
+		if !senders[i].mayCall(id, t.id) {
+			delete(t.callers, id)
+		}
+	}
+	t.unsorted = nil
 	return nil
 }
 
@@ -303,8 +322,12 @@ func (s *search) readPart(ctx context.Context, t *trail, part int, after, throug
 				epoch = marker.Epoch
 			case in.Kind == model.KindClient && in.Source == s.session:
 				return s.wroteTo(t.id)
-			case in.Kind == model.KindCrossing && sender > t.id: // A service is older than its callers, which tells a call from an answer.
-				if earliest, known := t.callers[sender]; !known || epoch < earliest {
+			case in.Kind == model.KindCrossing && t.job.serves && sender != t.id && sender != 0:
+				earliest, known := t.callers[sender]
+				if !known {
+					t.unsorted = append(t.unsorted, sender)
+				}
+				if !known || epoch < earliest {
 					t.callers[sender] = epoch
 				}
 			}

@@ -196,6 +196,9 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 			visible[i], err = r.g.writtenUnshared(ctx, r.sessions, ids[i])
 		}
 		if visible[i] != nil {
+			visible[i], err = r.awaitStart(ctx, ids[i], visible[i])
+		}
+		if visible[i] != nil {
 			r.hearing.named[ids[i]], err = true, add(ids[i], visible[i], jobs[i].AfterEpoch, 0)
 		}
 	}
@@ -207,6 +210,29 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 		return r.send(&reprisev1.RepliesResponse{ThroughEpoch: r.through})
 	}
 	return nil
+}
+
+// awaitStart returns a job once it has its lanes and services, or nil if it has not started by the last epoch that is wanted.
+func (r *replyReading) awaitStart(ctx context.Context, id uint64, job *outline) (*outline, error) {
+	if job.unstarted && r.through == 0 { // The other logs must not pass the epoch at which this job is looked at.
+		head, err := r.g.history.Head(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.through = max(uint64(head.Chained), 1)
+	}
+	for job.unstarted && !job.ended {
+		now, err := r.g.query(ctx, &journalpb.Query{})
+		if err == nil {
+			job, err = r.g.outline(access.SeeingAll(ctx), id)
+		}
+		if err != nil || job.unstarted && now.Epoch >= r.through {
+			return nil, err
+		} else if job.unstarted {
+			history.Sleep(ctx, lookAfter)
+		}
+	}
+	return job, nil
 }
 
 func (r *replyReading) read(ctx context.Context, log *replyLog) error {

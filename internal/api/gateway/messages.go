@@ -114,7 +114,7 @@ func pack(req *reprisev1.SendRequest, source uint64, jobs map[uint64]*outline) (
 			return nil, nil, invalid("message %d of the request, to job %d: %w", i+1, m.Job, err)
 		}
 		if m.WantReply && req.WaitMs > 0 {
-			item.Reservation = model.OwnAddress(source, int(m.Part), m.Seq)
+			item.Reservation = model.OwnAddress(source, model.JobID(m.Job), int(m.Part), m.Seq)
 			questions = append(questions, uplink.Question{Job: m.Job, Address: item.Reservation})
 		}
 		body = item.Append(body[:0])

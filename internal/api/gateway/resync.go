@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -19,9 +18,9 @@ import (
 const (
 	// resyncPage is how many jobs a watcher that has missed changes asks for at a time.
 	resyncPage = 1000
-	// changesAfterEnd is how long the grid keeps an ended job, which can meanwhile be shared, or marked as untrusted.
+	// changesAfterEnd is how long the grid keeps an ended job, which can meanwhile be marked as untrusted.
 	changesAfterEnd = 10 * time.Minute
-	// dateWait bounds the search for the time of a watcher's epoch.
+	// dateWait bounds the search for the time of a watcher's epoch, and that for the amendments since.
 	dateWait = 2 * time.Second
 )
 
@@ -74,7 +73,8 @@ func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (
 
 // listMissed reads the grid and the catalog. It sends live jobs under the old epoch if they fill a response.
 func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint64) (*missed, error) {
-	m, listed, endBytes, amended := new(missed), map[uint64]bool{}, 0, g.amendedAfter(ctx, after)
+	m, listed, endBytes := new(missed), map[uint64]bool{}, 0
+	marked, amended := g.markedAfter(ctx, after), g.amendedAfter(ctx, after, &m.through)
 	read := func(list func(*journalpb.Query) (*journalpb.Answer, error)) error {
 		for before := uint64(0); ; {
 			answer, err := list(jobsBefore(before, resyncPage))
@@ -83,7 +83,7 @@ func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint6
 			}
 			for _, job := range answer.Jobs {
 				// An end after the new epoch is among the updates that follow.
-				if before = job.Id; listed[job.Id] || final(job) && (job.EndEpoch <= after && !amended(job) || job.EndEpoch > m.through) {
+				if before = job.Id; listed[job.Id] || final(job) && (job.EndEpoch <= after && !marked(job) && !amended(job) || job.EndEpoch > m.through) {
 					continue
 				}
 				size := proto.Size(job)
@@ -117,9 +117,8 @@ func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint6
 	return m, err
 }
 
-// amendedAfter returns a test of whether a job that had ended by an epoch may have been shared with the caller, or marked, since then.
-func (g *Gateway) amendedAfter(ctx context.Context, epoch uint64) func(*reprisev1.Job) bool {
-	viewer := access.CallerOf(ctx).Viewer()
+// markedAfter returns a test of whether a job that had ended by an epoch may have been marked as untrusted since then.
+func (g *Gateway) markedAfter(ctx context.Context, epoch uint64) func(*reprisev1.Job) bool {
 	date := sync.OnceValue(func() time.Time {
 		ctx, cancel := context.WithTimeout(ctx, dateWait)
 		defer cancel()
@@ -130,7 +129,7 @@ func (g *Gateway) amendedAfter(ctx context.Context, epoch uint64) func(*reprisev
 		return time.Unix(0, int64(times[0]))
 	})
 	return func(job *reprisev1.Job) bool {
-		return (job.Mismatch != nil || viewer != "" && viewer != job.Owner) && job.EndedAt.AsTime().Add(changesAfterEnd).After(date())
+		return job.Mismatch != nil && job.EndedAt.AsTime().Add(changesAfterEnd).After(date())
 	}
 }
 

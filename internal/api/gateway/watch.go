@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 // responseBytes closes one response of a stream, well inside the 4 MiB that gRPC clients take by default.
@@ -37,6 +39,12 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 	if err := stream.Send(&reprisev1.WatchJobsResponse{Epoch: epoch}); err != nil {
 		return err
 	}
+	// A stream that was cut may have told states of up to now, ahead of the epoch that it named.
+	for ; epoch < now.Epoch && g.uplink.Jobs.Epoch() < now.Epoch; history.Sleep(ctx, epochPoll) {
+		if err := cmp.Or(ctx.Err(), g.uplink.Jobs.Stalled()); err != nil {
+			return err
+		}
+	}
 	for {
 		updates, whole, more := g.uplink.Jobs.After(epoch)
 		if !whole {
@@ -47,7 +55,9 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 		}
 		if updates, err = g.visibleIn(ctx, updates); err != nil {
 			return err
-		} else if epoch, err = sendUpdates(ctx, stream, updates, epoch); err != nil {
+		}
+		dropSuperseded(updates, now.Epoch)
+		if epoch, err = g.sendUpdates(ctx, stream, updates, epoch); err != nil {
 			return err
 		}
 		if err := g.await(ctx, more); err != nil {
@@ -59,7 +69,7 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 // visibleIn returns the caller's part of each update, so that a watcher which stops reading keeps no more than that.
 func (g *Gateway) visibleIn(ctx context.Context, updates []*meshpb.GridUpdate) (parts []*meshpb.GridUpdate, _ error) {
 	for _, update := range updates {
-		part := &meshpb.GridUpdate{Epoch: update.Epoch}
+		part := &meshpb.GridUpdate{Epoch: update.Epoch, Amended: update.Amended}
 		for _, job := range update.Jobs {
 			right, err := g.rightTo(ctx, &outline{owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), readableBy: job.Spec.GetReadableBy()})
 			if err != nil {
@@ -73,8 +83,21 @@ func (g *Gateway) visibleIn(ctx context.Context, updates []*meshpb.GridUpdate) (
 	return parts, nil
 }
 
+// dropSuperseded leaves each job only the last of its states through an epoch.
+func dropSuperseded(updates []*meshpb.GridUpdate, through uint64) {
+	later := map[uint64]bool{}
+	for _, update := range slices.Backward(updates) {
+		if update.Epoch <= through {
+			update.Jobs = slices.DeleteFunc(update.Jobs, func(job *reprisev1.Job) bool { return later[job.Id] })
+			for _, job := range update.Jobs {
+				later[job.Id] = true
+			}
+		}
+	}
+}
+
 // sendUpdates returns the epoch through which the watcher is then current.
-func sendUpdates(ctx context.Context, stream *jobStream, updates []*meshpb.GridUpdate, epoch uint64) (uint64, error) {
+func (g *Gateway) sendUpdates(ctx context.Context, stream *jobStream, updates []*meshpb.GridUpdate, epoch uint64) (uint64, error) {
 	account, size := exchangeOf(ctx), 0
 	for _, update := range updates {
 		size += proto.Size(update)
@@ -86,7 +109,9 @@ func sendUpdates(ctx context.Context, stream *jobStream, updates []*meshpb.GridU
 		defer account.Release(size)
 	}
 	for _, update := range updates {
-		if err := sendJobs(stream, update.Jobs, epoch, update.Epoch); err != nil {
+		if err := g.sendAmended(ctx, stream, update, epoch); err != nil {
+			return 0, err
+		} else if err := sendJobs(stream, update.Jobs, epoch, update.Epoch); err != nil {
 			return 0, err
 		}
 		epoch = update.Epoch

@@ -158,3 +158,67 @@ func TestALateWatcherHearsOfAnEndedJobThatWasSharedMeanwhile(t *testing.T) {
 		t.Errorf("the watcher has heard of %v, and job %d was shared: %v", heard, shared.Id, err)
 	}
 }
+
+// watchUntilNow returns the states that a watcher hears after an epoch, before those of a new job.
+func watchUntilNow(t *testing.T, api *client.Client, after uint64) map[uint64][]*reprisev1.Job {
+	last, done, heard := submit(t, api, echoProgram).Id, errors.New("done"), map[uint64][]*reprisev1.Job{}
+	if err := api.WatchJobs(t.Context(), after, func(r *reprisev1.WatchJobsResponse) error {
+		for _, job := range r.Jobs {
+			heard[job.Id] = append(heard[job.Id], job)
+		}
+		if heard[last] != nil {
+			return done
+		}
+		return nil
+	}); !errors.Is(err, done) {
+		t.Fatal(err)
+	}
+	return heard
+}
+
+func TestAWatcherHearsOfAmendmentsToEndedJobsOfAnyAge(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	_, token := c.researcher("ada")
+	api, stranger := c.client(c.token, c.endpoints[0]), c.client(token.Token, c.endpoints[0])
+	tag := func(id uint64) {
+		call(t, api, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: id, Tags: map[string]string{"paper": "fig3"}})
+	}
+	const short = "def main(args):\n    return 1\n"
+	array := must(api.Submit(t.Context(), &reprisev1.SubmitRequest{Source: short, ItemsJson: "[{}]", Spec: &reprisev1.JobSpec{Array: &reprisev1.Array{}}})).Id
+	must(api.Wait(t.Context(), array))
+	before, after := submit(t, api, short).Id, submit(t, api, short).Id
+	tag(must(api.Wait(t.Context(), before)).Id)
+	must(api.Wait(t.Context(), after))
+	away := submit(t, api, echoProgram).StartEpoch
+	tag(after)
+	_, forgotten := outrunFeed(t, c)
+	if heard := watchUntilNow(t, api, away); heard[before] != nil || len(heard[after]) != 1 || heard[after][0].Revision != 1 {
+		t.Errorf("a late watcher hears %v of a change that it knew, and %v of a new one", heard[before], heard[after])
+	}
+
+	now := submit(t, api, echoProgram).StartEpoch
+	tag(forgotten)
+	tag(array)
+	heard, overheard := watchUntilNow(t, api, now), watchUntilNow(t, stranger, now)
+	for _, id := range []uint64{forgotten, array, array + 1} {
+		if len(heard[id]) != 1 || heard[id][0].Spec.Tags["paper"] != "fig3" || overheard[id] != nil {
+			t.Errorf("of forgotten job %d, its owner hears %v, and a stranger %v", id, heard[id], overheard[id])
+		}
+	}
+}
+
+// The watcher may have heard the latest state in a list that was cut off.
+func TestAResumedWatcherHearsNoStateThatIsPast(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api := c.client(c.token, c.endpoints[0])
+	eventually(t, "the feed to begin", func() bool { return c.gateways[0].uplink.Jobs.Epoch() > 0 })
+	job := submit(t, api, echoProgram)
+	for _, value := range []string{"1", "2"} {
+		call(t, api, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: job.Id, Tags: map[string]string{"try": value}})
+	}
+	if heard := watchUntilNow(t, api, job.StartEpoch)[job.Id]; len(heard) != 1 || heard[0].Revision != 2 {
+		t.Errorf("the watcher hears %v", heard)
+	}
+}

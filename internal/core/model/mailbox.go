@@ -9,8 +9,10 @@ const (
 )
 
 // OwnAddress returns the address of one message of a session. It differs from that of the session's others to the same job.
-func OwnAddress(session uint64, part int, seq uint64) uint64 {
-	return ownAddressMark | session&(ownAddressMark-1)&^ownAddressLow | (session+seq<<partBits+uint64(part))&ownAddressLow
+// Jobs pass addresses on, so each job's begin far from the others'. Up to semantics 4, gateways gave every job those of job 0.
+func OwnAddress(session uint64, job JobID, part int, seq uint64) uint64 {
+	const goldenStep = (ownAddressLow+1)*618033988750/1000000000000 | 1
+	return ownAddressMark | session&(ownAddressMark-1)&^ownAddressLow | (session+uint64(job)*goldenStep+seq<<partBits+uint64(part))&ownAddressLow
 }
 
 // IsOwnAddress reports whether an address comes from OwnAddress.

@@ -47,12 +47,15 @@ func (j *jobUpdates) add(env actor.Env, seal model.Seal, outcome *grid.Outcome) 
 		j.recent[0] = jobUpdate{}
 		j.recent = j.recent[1:]
 	}
-	if len(outcome.Jobs) == 0 && !outcome.TokensChanged {
+	if len(outcome.Jobs)+len(outcome.Amendments) == 0 && !outcome.TokensChanged {
 		return
 	}
 	msg := &meshpb.GridUpdate{
 		Since: uint64(j.since), Epoch: uint64(seal.Epoch), Jobs: outcome.Jobs, TokensChanged: outcome.TokensChanged,
 		Time: int64(seal.Time),
+	}
+	for _, amendment := range outcome.Amendments {
+		msg.Amended = append(msg.Amended, amendment.Job)
 	}
 	bulk := 0
 	for _, job := range outcome.Jobs {

@@ -1448,7 +1448,9 @@ type GridUpdate struct {
 	// A token was granted or revoked.
 	TokensChanged bool `protobuf:"varint,4,opt,name=tokens_changed,json=tokensChanged,proto3" json:"tokens_changed,omitempty"`
 	// The time of the epoch's seal.
-	Time          int64 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	// Jobs that were amended, and of which only the catalog has them or some of their members.
+	Amended       []uint64 `protobuf:"varint,6,rep,packed,name=amended,proto3" json:"amended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1518,13 @@ func (x *GridUpdate) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *GridUpdate) GetAmended() []uint64 {
+	if x != nil {
+		return x.Amended
+	}
+	return nil
 }
 
 // To a lane. Its leader answers with a reprise.v1.LaneStatus, and other replicas with a Leader.
@@ -2179,14 +2188,15 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\tWatchGrid\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fif_past_time\x18\x02 \x01(\x03R\n" +
-	"ifPastTime\"\x98\x01\n" +
+	"ifPastTime\"\xb2\x01\n" +
 	"\n" +
 	"GridUpdate\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x0f.reprise.v1.JobR\x04jobs\x12%\n" +
 	"\x0etokens_changed\x18\x04 \x01(\bR\rtokensChanged\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\x0f\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x18\n" +
+	"\aamended\x18\x06 \x03(\x04R\aamended\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
 	"\tGetSealed\"\xa3\x03\n" +

@@ -144,7 +144,7 @@ func (f *Feed) add(msg *meshpb.GridUpdate) bool {
 		f.updates[0] = update{}
 		f.updates = f.updates[1:]
 	}
-	if f.changed = max(f.changed, msg.Since); len(msg.Jobs) > 0 || msg.TokensChanged {
+	if f.changed = max(f.changed, msg.Since); len(msg.Jobs)+len(msg.Amended) > 0 || msg.TokensChanged {
 		f.changed = msg.Epoch
 	} else if !gap {
 		return true

@@ -13,7 +13,7 @@ import (
 )
 
 func TestAReplyWithoutItsPayloadKeepsLaterOnesFromItsCall(t *testing.T) {
-	question := Question{Job: 1, Address: model.OwnAddress(model.SessionAddress(1<<40), 0, 1)}
+	question := Question{Job: 1, Address: model.OwnAddress(model.SessionAddress(1<<40), 1, 0, 1)}
 	call := &Awaited{Done: make(chan struct{}), replies: make([]*reprisev1.Reply, 1), missing: 1}
 	all := &awaiting{questions: map[Question][]awaitedAt{question: {{call, 0}}}}
 	first := replies.Reply{Address: question.Address, Cell: model.CellOf(1, 0, 1), Epoch: 1, Number: 1, Flags: replies.Omitted}

@@ -422,3 +422,28 @@ def test_scripts_run_as_arrays_dependents_and_schedules(grid, submit, tmp_path, 
         assert eventually(lambda: client.runs(f"parent = {often.id}", state="succeeded"))[0].result == 2
         often.cancel()
         eventually(lambda: not list(client.jobs(live_only=True)))
+
+
+SWITCHES = """
+import argparse, reprise
+parser = argparse.ArgumentParser()
+parser.add_argument("--mitigate", action=argparse.BooleanOptionalAction, default=True)
+parser.add_argument("--fast", action="store_true")
+parser.add_argument("--no-cache", action="store_false", dest="cache")
+parser.add_argument("--always", action="store_true", default=True)
+parser.add_argument("--w", type=float, nargs="*")
+given = parser.parse_known_args()[0]
+reprise.set_result([given.mitigate, given.fast, given.cache, given.w])
+"""
+
+
+def test_an_item_turns_a_switch_off_however_it_is_declared_or_else_fails(grid, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", grid.environment["PATH"])
+    (script := tmp_path / "switches.py").write_text(SWITCHES)
+    on = {"mitigate": True, "fast": True, "no_cache": True, "w": None}
+    off = {"mitigate": False, "fast": False, "no_cache": False, "w": [-1e-05, 2]}
+    with researcher(grid, "switcher") as client:
+        sweep = client.map(script, [on, off, {"always": False}])
+        expected = [[True, True, False, None], [False, False, True, [-1e-05, 2]], None]
+        assert sweep.results(PATIENCE_S, check=False) == expected
+        assert [run.args for run in sweep.runs()[:2]] == [on, off]

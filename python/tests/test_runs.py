@@ -182,3 +182,9 @@ def test_a_job_with_too_many_settings_to_list_is_never_ruled_out(client, admin, 
     session.job.wait(60)
     (run,) = client.runs("settings.readout_error = 0.065")
     assert run.devices_omitted and [use.settings["readout_error"] for use in run.uses] == [n / 1000 for n in range(64)]
+
+
+def test_a_metric_covers_every_job_that_is_found(cluster, client, user):
+    client.map(source='def main(args): emit("e", args["n"])', items=[{"n": n} for n in range(101)]).results(60)
+    rows = csv.DictReader(io.StringIO(cluster.cli("jobs", "--as", user, "--metric=e")))
+    assert sorted(float(row["value"]) for row in rows) == list(range(101))

@@ -38,6 +38,9 @@ func Compile(expression, zone string, now time.Time) (*journalpb.Times, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`%.100q is not a cron expression such as "0 2 * * mon-fri": %w`, expression, err)
 	}
+	if err := checkClear(strings.Fields(expression), fields); err != nil {
+		return nil, fmt.Errorf("the cron expression %.100q %w", expression, err)
+	}
 	times := &journalpb.Times{
 		Seconds: fields.Second, Minutes: fields.Minute, Hours: fields.Hour, Days: fields.Dom, Months: fields.Month, Weekdays: fields.Dow,
 		EitherDay: (fields.Dom|fields.Dow)&starred == 0,
@@ -48,6 +51,17 @@ func Compile(expression, zone string, now time.Time) (*journalpb.Times, error) {
 		return nil, fmt.Errorf("%q names no date that exists", expression)
 	}
 	return times, nil
+}
+
+// checkClear refuses the forms that schedulers read in different ways.
+func checkClear(words []string, fields *cron.SpecSchedule) error {
+	if len(words) == 6 && (words[2] == "?" || words[4] == "?") {
+		return errors.New("seems to end with a year, but the first of six fields is the seconds; leave the year out")
+	}
+	if n := len(words); n >= 5 && (fields.Dom|fields.Dow)&starred == 0 && (words[n-3][0] == '*' || words[n-1][0] == '*') {
+		return errors.New("may mean days that match both its day and its weekday, or either; for either, write a range in place of the *, such as 1-31/2")
+	}
+	return nil
 }
 
 func addOffsets(times *journalpb.Times, from time.Time) {

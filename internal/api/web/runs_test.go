@@ -6,7 +6,11 @@ import (
 	"net/url"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 )
 
 func TestRunsAreFoundByTheirFieldsAndDrawnOnSharedAxes(t *testing.T) {
@@ -36,6 +40,33 @@ func TestRunsAreFoundByTheirFieldsAndDrawnOnSharedAxes(t *testing.T) {
 	b.until(`location.hash.includes("axis=") && document.querySelectorAll("figure canvas").length == 1`)
 	b.visit(fmt.Sprint("jobs/", live.Id))
 	b.sees("code", fmt.Sprint("reprise cancel ", live.Id))
+}
+
+func TestAComparisonGivesTrueEndsAndSaysWhatItLeavesOut(t *testing.T) {
+	c := startCluster(t)
+	finish(t, c.Client, "falls", "def main(args): emit_each('energy', [6.0] * 699 + [-5.0])")
+	finish(t, c.Client, "diverges", "def main(args): emit_each('energy', [0.2, float('nan')])")
+	finish(t, c.Client, "wide", "def main(args):\n    for n in range(24): emit('theta%d' % n, n)\n    emit('energy', 1)")
+	b := browse(t, c, "compare?jobs=1,2,3")
+	b.sees("figcaption", "energyjob 1: -5 · job 2: NaN (1 not finite) · job 3: not plotted")
+	b.sees(".empty", "Only job 3's first 24 names are plotted")
+}
+
+func TestAJobsPageShowsItsArgumentsAndOnlyCommandsThatWouldWork(t *testing.T) {
+	c := startCluster(t)
+	const args = `{"script":{"format":"qasm","main":"bell"}}`
+	job, err := c.Client.Submit(t.Context(), &reprisev1.SubmitRequest{
+		Source: "def main(args): recv()", Spec: &reprisev1.JobSpec{ArgsJson: args, ReadableBy: []string{"grace"}},
+	})
+	must(t, err)
+	grace, err := client.Call(t.Context(), c.Client, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "grace"})
+	must(t, err)
+	b := openBrowser(t, c.Client.Endpoints()[0])
+	b.do(chromedp.SendKeys(chromedp.CSS("input"), grace.Token+kb.Enter))
+	b.sees("h1", "Jobs")
+	b.visit(fmt.Sprint("jobs/", job.Id))
+	b.sees("pre", args)
+	b.lacks("reprise cancel", "reprise tag", "reprise share", "Incarnations")
 }
 
 func TestSigningOutEndsTheKeyInEveryTab(t *testing.T) {

@@ -30,7 +30,7 @@ func TestPageFollowsAScriptThroughItsIncarnations(t *testing.T) {
 	}
 	c, folder := startCluster(t, "alpha"), t.TempDir()
 	must(t, os.WriteFile(filepath.Join(folder, "once.py"), []byte(diesOnce), 0o600))
-	bundle, err := script.Pack(filepath.Join(folder, "once.py"), nil, []string{filepath.Join(folder, "died")})
+	bundle, err := script.Pack(filepath.Join(folder, "once.py"), nil, []string{filepath.Join(folder, "died"), "it's two", ""})
 	must(t, err)
 	job, err := script.Submit(t.Context(), c.Client, bundle, new(reprisev1.JobSpec))
 	must(t, err)
@@ -41,6 +41,7 @@ func TestPageFollowsAScriptThroughItsIncarnations(t *testing.T) {
 	b.sees("td .pill", "interrupted")
 	b.visit(fmt.Sprint("jobs/", job.Id))
 	b.sees(".title .pill", "interrupted")
+	b.sees("pre", `died 'it'\''s two' ''`)
 	b.sees("[aria-label=Output]", "1 earlier line", "<b>line</b> 2000")
 	b.sees("[aria-label=Source]", "os.kill(os.getpid(), 9)")
 	b.sees("[aria-label=Commands] td", "once.py:3", "2 of 2", "1 failed")

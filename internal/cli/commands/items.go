@@ -14,7 +14,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/study"
-	"github.com/reprise-grid/reprise/internal/script/record"
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 var errManyItems = fmt.Errorf("an array may have %d items", study.MaxItems)
@@ -44,18 +44,22 @@ func (o *itemOptions) list(command *cobra.Command, forScript bool) (string, erro
 		} else if len(values) == 0 || slices.ContainsFunc(values, looksLikeRange.MatchString) {
 			return "", fmt.Errorf("--each %s needs a list such as 0.1,0.2,0.3, or one range of whole numbers such as 1..100", name)
 		}
+		fields, err := typedAlike(name, values, forScript)
+		if err != nil {
+			return "", err
+		}
 		for _, item := range items {
 			if slices.ContainsFunc(item, func(field format.Field) bool { return field.Key == name }) {
 				return "", fmt.Errorf("--each names %s, which the items have already; give all its values in one place", name)
 			}
-			for _, value := range values {
-				combined = append(combined, append(slices.Clip(item), argument(name, value)))
+			for _, field := range fields {
+				combined = append(combined, append(slices.Clip(item), field))
 			}
 		}
 		items = combined
 	}
 	for i := 0; i < len(items) && forScript; i++ {
-		items[i] = object(record.ItemKey, commandWords(items[i]))
+		items[i] = scriptItem(items[i])
 	}
 	list, err := format.Marshal(items)
 	return string(list), err
@@ -103,7 +107,9 @@ func valuesOf(text string) (values []string) {
 			values = append(values, fmt.Sprint(n))
 		}
 	} else if json.Unmarshal([]byte("["+text+"]"), &listed) != nil {
-		return strings.Split(text, ",")
+		for value := range strings.SplitSeq(text, ",") {
+			values = append(values, strings.TrimSpace(value))
+		}
 	}
 	for _, value := range listed {
 		values = append(values, string(value))
@@ -111,29 +117,38 @@ func valuesOf(text string) (values []string) {
 	return values
 }
 
-// commandWords writes an item as argparse reads it: true is a bare option, false and null are left out, and a list follows its option.
-func commandWords(item format.Object) []string {
-	words := []string{}
-	for _, field := range item {
-		value, _ := format.Marshal(field.Value) // It is text, or has been read as JSON.
-		option := "--" + strings.ReplaceAll(field.Key, "_", "-")
-		var listed []json.RawMessage
-		switch text := string(value); {
-		case text == "false", text == "null":
-		case text == "true", json.Unmarshal(value, &listed) == nil:
-			words = append(words, option)
-		default:
-			words = append(words, option+"="+wordOf(value))
-		}
-		for _, each := range listed {
-			words = append(words, wordOf(each))
-		}
+// constants are Starlark's words for JSON's.
+var constants = map[string]string{"True": "true", "False": "false", "None": "null"}
+
+// typedAlike reads the values of one --each. If it was not JSON, a program gets them all as texts or all as other
+// values, and never some of each by a guess. A script gets words, whatever their type.
+func typedAlike(name string, values []string, forScript bool) (fields []format.Field, err error) {
+	if slices.Contains(values, "") {
+		return nil, fmt.Errorf(`--each %s has a comma too many; write an empty text as ""`, name)
 	}
-	return words
+	isPadded := func(value string) bool { return len(value) > 1 && value[0] == '0' && isDigits(value) }
+	areNames := slices.ContainsFunc(values, isPadded) && isDigits(strings.Join(values, ""))
+	var text, other string
+	for _, value := range values {
+		field := argument(name, value)
+		if number, is := usertext.Number(value); areNames {
+			field.Value = value
+		} else if is && !forScript {
+			field.Value = json.RawMessage(number)
+		} else if constant := constants[value]; constant != "" && !forScript {
+			field.Value = json.RawMessage(constant)
+		}
+		if _, isText := field.Value.(string); isText {
+			text = value
+		} else if value[0] != '"' {
+			other = value
+		}
+		fields = append(fields, field)
+	}
+	if text != "" && other != "" && !forScript {
+		return nil, fmt.Errorf(`--each %s has the text %s beside the value %s; put each text in double quotes, as in '%s="%s",%s'`, name, text, other, name, text, other)
+	}
+	return fields, nil
 }
 
-func wordOf(value []byte) string {
-	word := string(value)
-	_ = json.Unmarshal(value, &word) // All but a text stays as it was written.
-	return word
-}
+func isDigits(text string) bool { return strings.Trim(text, "0123456789") == "" }

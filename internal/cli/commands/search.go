@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,10 +55,15 @@ func newJobsCommand() *cobra.Command {
 	// journal entry covers it.
 	flags.BoolVar(&o.live, "live", false, "only jobs that have not ended")
 	flags.Uint64Var(&o.before, "before", 0, "start below this `job`")
-	flags.Uint32Var(&o.limit, "limit", 100, "the most jobs to list")
+	flags.Uint32Var(&o.limit, "limit", 100, "the most jobs to list; --metric has no limit by default")
 	flags.StringSliceVar(&o.show, "show", nil, "add columns for these `fields`: tags, arguments, results, device or settings")
 	flags.StringVar(&o.metric, "metric", "", "print, as CSV, the numbers that the jobs have emitted under this `name`")
 	command.MarkFlagsMutuallyExclusive("show", "metric")
+	command.PreRun = func(*cobra.Command, []string) {
+		if o.metric != "" && !flags.Changed("limit") {
+			o.limit = math.MaxInt32
+		}
+	}
 	return command
 }
 

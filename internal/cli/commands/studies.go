@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,8 @@ func newMapCommand() *cobra.Command {
 		Use:   "map FILE [-- ARGS]",
 		Short: "Start an array: one job for each item, under one id",
 		Long: "Start a Starlark program or a Python script once for each item. A program finds the item among its arguments,\n" +
-			"and a script gets it as --NAME=VALUE. Several --each, and --items, give every combination.\n\n" +
+			"and a script gets it as --NAME=VALUE, or as --NAME or --no-NAME if it is true or false.\n" +
+			"Several --each, and --items, give every combination.\n\n" +
 			"The array is a job, whose result lists those of its members. `reprise jobs 'parent = ID'` lists the members.",
 		Example: "  reprise map examples/maxcut.star --each rounds=5,10,20 --wait\n  reprise map point.py --items angles.json --each repeat=1..10 --retries 2",
 	}, func(command *cobra.Command, request *reprisev1.SubmitRequest) (err error) {
@@ -51,7 +53,7 @@ func newScheduleCommand() *cobra.Command {
 		return nil
 	})
 	flags := command.Flags()
-	flags.StringVar(&times.Cron, "cron", "", "the `TIMES`: minute, hour, day, month and weekday, or a word such as @daily")
+	flags.StringVar(&times.Cron, "cron", "", "the `TIMES`: minute, hour, day, month and weekday, with any seconds first, or a word such as @daily")
 	flags.StringVar(&times.TimeZone, "tz", "", "their time `ZONE`, such as Europe/Zurich")
 	flags.DurationVar(&grace, "grace", grace, "how late a job may still start, as after an outage")
 	// Starts every job on time. Off, as jobs would pile up behind a dead device: set it if they are independent. It has no gain to
@@ -91,7 +93,11 @@ func describePlan(t *table, job *reprisev1.Job) {
 	t.detail("after", job.Spec.GetAfter())
 	t.detail("retry of", nonZero(job.Spec.GetArray().GetRetryOf()))
 	if times := job.Spec.GetSchedule(); times != nil {
-		t.detail("schedule", times.Cron+" in "+times.TimeZone)
+		said := times.Cron + " in " + times.TimeZone
+		if len(strings.Fields(times.Cron)) == 6 {
+			said += ", with the seconds first"
+		}
+		t.detail("schedule", said)
 		t.detail("next", job.Members.GetNext())
 	}
 	t.detail("items", nonZero(job.Spec.GetArray().GetSize()))

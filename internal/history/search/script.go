@@ -2,24 +2,43 @@ package search
 
 import (
 	"encoding/json"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 // ScriptArgs returns a Python script's command line as a JSON object, or "" if the job is no script's or its arguments are left out.
-// `h2.xyz --max-rounds 20 --fast` becomes {"0": "h2.xyz", "max_rounds": 20, "fast": true}.
+// `h2.xyz --max-rounds 20 --fast` becomes {"0": "h2.xyz", "max_rounds": 20, "fast": true}. An item that has its values with it is read from those.
 func ScriptArgs(job *reprisev1.Job) string {
 	manifest := job.Spec.GetArgsJson()
-	if !strings.HasPrefix(manifest, `{"script":{"format":`) {
+	if !strings.HasPrefix(manifest, `{"script":{"format":`) || gjson.Get(manifest, "script.format").Type != gjson.Number {
 		return ""
 	}
-	args, option, position, ended := map[string]any{}, "", 0, false
-	for _, word := range append(gjson.Get(manifest, "script.args").Array(), gjson.Get(manifest, "argv").Array()...) {
+	args := map[string]any{}
+	words := gjson.Get(manifest, "script.args").Array()
+	item := gjson.Get(manifest, "item")
+	if !item.IsObject() {
+		words = append(words, gjson.Get(manifest, "argv").Array()...)
+	}
+	readWords(args, words)
+	for name, value := range item.ForEach {
+		if value.Type == gjson.String {
+			args[strings.ReplaceAll(name.Str, "-", "_")] = typed(value.Str)
+		} else {
+			args[strings.ReplaceAll(name.Str, "-", "_")] = json.RawMessage(value.Raw)
+		}
+	}
+	text, _ := json.Marshal(args) // It has only texts, true, and values that are JSON.
+	return string(text)
+}
+
+func readWords(args map[string]any, words []gjson.Result) {
+	option, position, ended := "", 0, false
+	for _, word := range words {
 		_, notNumber := strconv.ParseFloat(word.Str, 64)
 		switch {
 		case word.Str == "--" && !ended:
@@ -37,19 +56,11 @@ func ScriptArgs(job *reprisev1.Job) string {
 			position++
 		}
 	}
-	text, _ := json.Marshal(args) // It has only texts, true, and numbers that are JSON.
-	return string(text)
 }
 
-// looseNumber matches the spellings of a number that JSON lacks, but for leading zeros, which belong to names.
-var looseNumber = regexp.MustCompile(`^[+-]?((0|[1-9]\d*)\.\d*|\.\d+)([eE][+-]?\d+)?$`)
-
 func typed(word string) any {
-	x, err := strconv.ParseFloat(word, 64)
-	if unsigned := strings.TrimPrefix(word, "+"); err == nil && json.Valid([]byte(unsigned)) {
-		return json.Number(unsigned)
-	} else if err == nil && looseNumber.MatchString(word) {
-		return x
+	if number, is := usertext.Number(word); is {
+		return number
 	}
 	return word
 }

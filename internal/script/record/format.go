@@ -101,14 +101,20 @@ func ManifestOf(spec *reprisev1.JobSpec) *Manifest {
 	}
 	var item []string
 	rest, _ = cutMember(rest, `,"`+ItemKey+`":`, &item)
+	rest, _ = cutMember(rest, `,"`+ValuesKey+`":`, new(json.RawMessage))
 	if m.Args = append(m.Args, item...); strings.HasPrefix(rest, ",") {
 		m.Given = "{" + rest[1:]
 	}
 	return &m
 }
 
-// ItemKey is the one member of each item in a script's array. It has the words that follow the script's arguments.
-const ItemKey = "argv"
+// These are the members of each item in a script's array.
+const (
+	// ItemKey has the words that follow the script's arguments.
+	ItemKey = "argv"
+	// ValuesKey has the item as it was given, for searches and tables, if the words do not show it.
+	ValuesKey = "item"
+)
 
 // cutMember reads no further than the value that follows a head, since results may have megabytes, or NaN.
 func cutMember(text, head string, value any) (rest string, found bool) {

@@ -3,9 +3,9 @@
 import { call, stream } from "./api.js";
 import { card, choice, color, darkMode, empty, fill, h, heading, link, muted, remember, restAfter } from "./dom.js";
 import { isLive, searchBox, table, worker } from "./dom.js";
-import { measure, millis, number } from "./format.js";
+import { count, emitted, measure, millis, number } from "./format.js";
 import { jobName, jobPills, MOST_COMPARED, tagsOf } from "./jobs.js";
-import { axisStyle, bounded, padded } from "./plots.js";
+import { axisStyle, bounded, padded, unplotted } from "./plots.js";
 import uPlot from "./third_party/uplot/uPlot.js";
 import { spanOf } from "./timeline.js";
 
@@ -31,6 +31,14 @@ function curve({ job, timeline }, name, byTime) {
   );
 }
 
+/** Says at which value a run ends, which its last mean need not be. @param {Run} run @param {string} name */
+function ending({ job, timeline }, name) {
+  const series = timeline.series?.find((series) => series.name === name);
+  if (!series) return timeline.moreSeries ? [`job ${job.id}: not plotted`] : [];
+  const notFinite = series.notFinite ? ` (${count(series.notFinite)} not finite)` : "";
+  return [`job ${job.id}: ${emitted(Number(series.last))}${notFinite}`];
+}
+
 /** @param {Run[]} runs @param {string} name @param {boolean} byTime @param {AbortSignal} signal */
 function overlay(runs, name, byTime, signal) {
   const curves = runs.map((run) => curve(run, name, byTime));
@@ -40,7 +48,7 @@ function overlay(runs, name, byTime, signal) {
       .map((curve, i) => [runs[i].job.id, [...curve].findLast(([at]) => at <= place)?.[1]])
       .flatMap(([id, value]) => (value === undefined ? [] : [`job ${id}: ${measure(Number(value))}`]))
       .join(" · ");
-  const summary = valuesAt(Infinity);
+  const summary = runs.flatMap((run) => ending(run, name)).join(" · ");
   const [reading, area] = [
     muted(summary),
     h("div", { role: "img", ariaLabel: `Plot of ${name}, ending at ${summary}` }),
@@ -64,7 +72,13 @@ function overlay(runs, name, byTime, signal) {
           return { stroke, width: 1.75, spanGaps: true, points: { show: curve.size < 60, size: 5, fill: stroke } };
         }),
       ],
-      hooks: { setCursor: [({ cursor }) => (reading.textContent = valuesAt(places[cursor.idx ?? -1] ?? Infinity))] },
+      hooks: {
+        setCursor: [
+          ({ cursor }) =>
+            (reading.textContent =
+              typeof cursor.idx === "number" ? `mean of ${valuesAt(places[cursor.idx])}` : summary),
+        ],
+      },
     },
     [places, ...curves.map((curve) => places.map((place) => curve.get(place) ?? null))],
     area,
@@ -127,6 +141,7 @@ export async function showComparison(/** @type {import("./dom.js").Visit} */ { m
     const shown = AbortSignal.any([signal, drawing.signal]);
     const figures = [...names].map((name) => overlay(runs, name, query.get("axis") === BY_TIME, shown));
     const plots = h("div", "plots", figures.length ? figures : empty("These jobs have emitted no numbers."));
+    plots.append(...runs.flatMap(({ job, timeline }) => unplotted(timeline, `job ${job.id}'s`) ?? []));
     fill(body, h("section", "card", summary(runs)), card("Curves", null, plots));
     return runs.some(({ job, timeline }) => isLive(job) || (timeline.to && !ended.has(job.id ?? "")))
       ? restAfter(began)

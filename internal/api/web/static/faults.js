@@ -179,7 +179,10 @@ function scopeLists(fault, named, page) {
         ),
     },
     Joined: jobs(fault.joined, "Jobs that asked for a device while the fault kept it down."),
-    Heirs: jobs(fault.heirs, "Replacements of terminated jobs, and jobs that borrowed voided time."),
+    Heirs: jobs(
+      fault.heirs,
+      "Jobs that got time or quota that it freed, replaced a job that it ended, or were passed a result from its scope.",
+    ),
     "Exposed jobs": jobs(fault.exposedJobs, "Jobs that those in the scope were linked with."),
     "Exposed devices": {
       size: exposedDevices.length,

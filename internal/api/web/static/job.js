@@ -71,8 +71,11 @@ function excerpt(text = "") {
   return h("pre", "", text.slice(0, half), muted("\n… `reprise status` shows the rest …\n"), text.slice(-half));
 }
 
-function describe(/** @type {api.Job} */ job) {
+/** @param {api.Job} job @param {api.WhoAmIResponse} me */
+function describe(job, me) {
   const { spec = {}, result = {} } = job;
+  const owns = me.operator || me.user === job.owner;
+  const mayChange = owns || spec.sharedWith?.includes(me.user ?? "");
   const doubt = "A faulty worker touched this job, so its results may be wrong. Run it again. See fault ";
   return [
     facts({
@@ -98,9 +101,9 @@ function describe(/** @type {api.Job} */ job) {
       "Waits for": waiting(job.waitingFor),
       "Place in queue": job.queue && count(job.queue.place),
       "Likely start": clock(job.queue?.likelyStart, "full"),
-      "To stop it": isLive(job) && h("code", "", `reprise cancel ${job.id}`),
-      "To tag it": h("code", "", `reprise tag ${job.id} NAME=VALUE`),
-      "To share it": h("code", "", `reprise share ${job.id} NAME`),
+      "To stop it": mayChange && isLive(job) && h("code", "", `reprise cancel ${job.id}`),
+      "To tag it": mayChange && h("code", "", `reprise tag ${job.id} NAME=VALUE`),
+      "To share it": owns && h("code", "", `reprise share ${job.id} NAME`),
       Script: excerpt(commandLine(job)),
       Arguments: !commandLine(job) && spec.argsJson !== "{}" && excerpt(spec.argsJson),
       Result: result.raw ? bytes(atob(result.raw).length) : result.json !== "null" && excerpt(result.json),
@@ -358,6 +361,7 @@ function whyRecordsWait(job, lanes) {
 export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const { main, id, signal } = visit;
   let { job = {} } = await call("RepriseService/GetJob", { job: id }, signal);
+  const me = await call("RepriseService/WhoAmI", {}, signal);
   document.title = `${jobName(job)} · Reprise`;
   const [state, summary, verdict] = [h("span"), h("section", "card"), h("div", { role: "status" })];
   const notice = h("div", { role: "status" });
@@ -413,7 +417,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
     if (holdsSelection(summary)) return 1; // It was made while the answer was on its way.
     if (!started && !whyNoRecords(job)) return void dispatchEvent(new Event("hashchange")); // Its wait is over.
     fill(state, jobPills(job));
-    fill(summary, describe(job));
+    fill(summary, describe(job, me));
     why.hidden = isLive(job);
     if (!again || !isLive(job)) {
       past?.refresh(job);

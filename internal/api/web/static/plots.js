@@ -172,6 +172,12 @@ function newPlot(name, onZoom) {
   };
 }
 
+/** Says so if a timeline leaves names out. @param {api.Timeline} timeline @param {string} whose */
+export function unplotted({ moreSeries, series = [] }, whose) {
+  const advice = "`reprise jobs --metric NAME` prints any other.";
+  return moreSeries ? empty(`Only ${whose} first ${series.length} names are plotted. ${advice}`) : undefined;
+}
+
 /** @param {AbortSignal} signal @param {(span: import("./lanes.js").Span) => void} onZoom */
 export function plots(signal, onZoom) {
   const element = h("div", "plots");
@@ -189,10 +195,11 @@ export function plots(signal, onZoom) {
         plot.show(timeline, series);
         return plot.element;
       });
-      const more =
-        timeline.moreSeries &&
-        empty(`Only the first ${figures.length} names are plotted. Choose a process to see others.`);
-      fill(element, figures.length ? figures : empty("No numbers were emitted in this span."), more);
+      fill(
+        element,
+        figures.length ? figures : empty("No numbers were emitted in this span."),
+        unplotted(timeline, "its"),
+      );
       for (const [name, plot] of shown) {
         if (!figures.includes(plot.element) && shown.delete(name)) plot.destroy();
       }

@@ -93,10 +93,21 @@ function panel(title, keys, draw) {
   };
 }
 
+/** Writes a word so that a shell reads it back. */
+const quoted = (/** @type {string} */ word) =>
+  /^[\p{L}\p{N}_@%+=:,./-]+$/u.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`;
+
 /** Returns the script's name and arguments, if the job is a script's. */
 export function commandLine(/** @type {api.Job} */ { spec }) {
-  const { format, main, args = [] } = JSON.parse(spec?.argsJson || "{}").script ?? {};
-  return format && main ? [main, args].flat().join(" ") : "";
+  if (!spec?.argsJson?.startsWith('{"script":')) return "";
+  // The results of earlier jobs may have numbers that JSON lacks.
+  const json = spec.argsJson.replace(/"(?:[^"\\]|\\.)*"|-?Infinity|NaN/g, (token) =>
+    token[0] === '"' ? token : "null",
+  );
+  const { script, argv = [] } = JSON.parse(json);
+  const { format, main, args = [] } = script ?? {};
+  const isScript = format && Number.isInteger(format) && main && typeof main === "string";
+  return isScript ? [main, args, argv].flat().map(String).map(quoted).join(" ") : "";
 }
 
 /** @param {string} job @param {AbortSignal} visit */

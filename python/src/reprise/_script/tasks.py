@@ -11,7 +11,7 @@ from functools import cache, partial
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from . import chance, contents, finishing, host, inputs, listing, output, outside, transpiling, workers
+from . import chance, contents, finishing, host, inputs, listing, output, outside, switches, transpiling, workers
 from .hooks import when_imported, wrap
 from .strands import POOL, Strand, entered, here
 
@@ -176,4 +176,5 @@ def install() -> None:
         inputs.install()
         listing.install()
         outside.install()
+        switches.install()
         when_imported("multiprocessing.spawn", lambda module: wrap(module, "get_preparation_data", _preparation))

@@ -20,5 +20,8 @@ The weighing had a flaw of its own: if a message's first bytes brought on a cens
 
 **Cost.** A program that let its shots overflow now gets an error in place of the device's value. The device finishes the failed command, and that time is lost. The cell pays for decoding the shot that it loses.
 
-**Limits.** A larger shot is likelier to be the one at which a piece is cut, and the session then takes another in its place.
-Until semantics 3 is in force, a session notices only that an analog outcome has no shots at all.
+**The bias that was left.** A larger shot was likelier to be the one at which a piece was cut, and the session took another in its place. In semantics 5 (`CutsStreamsBlindly`), the shot that fills the room is still delivered,
+and the next is lost whatever its size. One of over a quarter of the room that does not fit gives `limit`. So mailboxes may hold a quarter more than their room. If only the outcome is lost, the session takes a further shot for its sake, and keeps the earlier one.
+See `TestWhereAStreamIsCutDoesNotDependOnTheLostShot`.
+
+**Limits.** Until semantics 3 is in force, a session notices only that an analog outcome has no shots at all.

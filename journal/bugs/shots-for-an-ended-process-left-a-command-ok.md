@@ -14,6 +14,7 @@
 A borrowed command now ends as it did in the rerun (`TestAContinuationsStreamEndsAsItDidThoughItsReceiverHasEnded`).
 The rerun of a changed program that lost a shot said that the command had "no recorded outcome". It still stops there, but names the error (`TestARerunSaysThatAChangedProgramLosesAShot`).
 
-**Limit.** Shots that already wait in the mailbox of a process when it ends are logged as rejections, and do not fail their command.
+**Shots that wait.** In semantics 5, a process that ends with shots in its mailbox fails their command too (`TestAShotThatWaitsForAProcessAsItEndsFailsItsCommand`).
+If the device's outcome has come already, it stands: every shot had reached the job, and the log shows those that it left.
 
 **Cost.** A program whose receiver ends on purpose in mid-stream now gets that error in place of the device's value.

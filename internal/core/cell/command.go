@@ -260,10 +260,28 @@ func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, 
 	c.settle(cmd, c.failure(r.id, r.handle, cmd, refusal))
 }
 
+// failUntaken fails each open command of another process whose shots wait for a process that ends.
+func (c *Cell) failUntaken(p *process) {
+	for m := p.mailbox.head; m != nil; m = m.next {
+		r := c.reservations.get(m.handle)
+		if !m.isShot() || r == nil {
+			continue
+		}
+		i := slices.IndexFunc(r.commands, func(cmd *command) bool { return cmd.id == m.command })
+		if i >= 0 && r.commands[i].process != p.pid && c.processes.get(r.commands[i].process) != nil {
+			cmd := c.closeCommand(r, i)
+			c.settle(cmd, c.failure(r.id, r.handle, cmd, reprisev1.Reason_REASON_NO_SUCH_PROCESS))
+		}
+	}
+}
+
 // blameOverflow says why a shot found no room. If the shot itself is to blame, another would be no fair substitute.
 func (c *Cell) blameOverflow(content []byte, format encoding) reprisev1.Reason {
-	most := c.mailRoom() - messageBytes
-	if c.mailBytes <= c.mailRoom()/2 || int64(len(content)) > most {
+	most, congested := c.mailRoom()-messageBytes, c.mailBytes > c.mailRoom()/2
+	if c.rules.CutsStreamsBlindly() {
+		congested = c.roomFor(false) < 0
+	}
+	if !congested || int64(len(content)) > most {
 		return reprisev1.Reason_REASON_LIMIT
 	}
 	_, size, refusal := c.decode(content, format)

@@ -78,6 +78,11 @@ func (m *message) unaskedSize() int64 {
 	return m.size
 }
 
+// isShot reports whether m is a shot or a row that a device has streamed, and that is not borrowed.
+func (m *message) isShot() bool {
+	return m.kind == kindResult && m.command != 0 && !m.last && m.unread == nil
+}
+
 // settles returns the command whose outcome m is, or 0.
 func (m *message) settles() uint64 {
 	if m.last {
@@ -243,6 +248,15 @@ func encodingOf(flags model.Flags) encoding {
 // mailRoom is what messages from outside the cell may fill: half as much as its memory limit.
 func (c *Cell) mailRoom() int64 { return c.memoryMiB << 20 / 2 }
 
+// roomFor returns what is left of that for the next message's value.
+func (c *Cell) roomFor(unasked bool) int64 {
+	room := c.mailRoom() - c.mailBytes - messageBytes
+	if !unasked && c.rules.LeavesRoomForResults() {
+		room += c.unaskedBytes
+	}
+	return room
+}
+
 // fill gives a message from outside the cell its value, or says why it cannot have one.
 func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reason {
 	own := m.bytes()
@@ -258,9 +272,13 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 	if m.unread != nil {
 		return noReason
 	}
-	room := c.mailRoom() - c.mailBytes - messageBytes
-	if !m.unasked() && c.rules.LeavesRoomForResults() {
-		room += c.unaskedBytes
+	room := c.roomFor(m.unasked())
+	switch spare := c.mailRoom() / 4; {
+	case !c.rules.CutsStreamsBlindly():
+	case m.isShot() && room >= 0:
+		room = max(room, spare)
+	case !m.isShot() && c.roomFor(false) < -messageBytes: // A shot has overfilled it, which must not shut out outcomes and clients.
+		room += spare
 	}
 	if int64(len(content)) > room {
 		return reprisev1.Reason_REASON_MAILBOX_FULL

@@ -142,6 +142,9 @@ func (c *Cell) admit(p *process) {
 
 // exit removes a process whose function has returned.
 func (c *Cell) exit(p *process, result vm.Message) {
+	if c.rules.FailsAtAnUntakenShot() {
+		c.failUntaken(p)
+	}
 	c.remove(p, reprisev1.Reason_REASON_NO_SUCH_PROCESS)
 	c.logProcess(reprisev1.ProcessEvent_KIND_EXITED, p)
 	if p.watched {

@@ -95,3 +95,26 @@ func TestAShotForAProcessThatHasEndedFailsItsCommand(t *testing.T) {
 	wantShotsOf(t, source, 3, shots, `[0,"no_such_process","ok"]`)
 	wantShotsOf(t, source, 2, shots, `[0,2,"ok","ok"]`)
 }
+
+func TestAShotThatWaitsForAProcessAsItEndsFailsItsCommand(t *testing.T) {
+	source := strings.Replace(slowStreamer, `r = book("p/q", 10)`, "other = spawn(lambda: recv(kind = 'message'))\n    r = book('p/q', 10, to = [me(), other])", 1)
+	source = strings.Replace(source, "    sleep(1)\n", "    first = recv()\n    recv()\n    send(other, None)\n    sleep(1)\n", 1)
+	shots := []model.Item{blank(1), blank(1), blank(1)}
+	wantShotsOf(t, source, 5, shots, `["no_such_process","ok"]`)
+	wantShotsOf(t, source, 4, shots, `["ok","ok"]`)
+}
+
+// A session goes on after mailbox_full, so the shot that it loses must be no likelier to be large.
+func TestWhereAStreamIsCutDoesNotDependOnTheLostShot(t *testing.T) {
+	for _, c := range []struct {
+		shots []model.Item
+		want  string
+	}{
+		{[]model.Item{blank(1), blank(1)}, `[0,1,2,3,"ok","ok"]`},
+		{[]model.Item{blank(130_000), blank(1)}, `[0,1,2,"mailbox_full","ok"]`},
+		{[]model.Item{blank(130_000), blank(130_000)}, `[0,1,2,"mailbox_full","ok"]`},
+		{[]model.Item{blank(140_000)}, `[0,1,"limit","ok"]`},
+	} {
+		wantShots(t, 5, append([]model.Item{blank(200_000), blank(200_000)}, c.shots...), c.want)
+	}
+}

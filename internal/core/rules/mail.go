@@ -14,3 +14,10 @@ func (s Set) RefundsRefusals() bool { return s.Version() >= 3 }
 // DropsOrphanedCalls says that a restart closes the call with a timeout in which a process waited.
 // Before, it stayed open without its timeout, and could hold up a finish for an hour.
 func (s Set) DropsOrphanedCalls() bool { return s.Version() >= 3 }
+
+// CutsStreamsBlindly says that whether a shot meets mailbox_full depends only on the messages before it, since the last to come may overfill the room.
+// Before, a stream was likelier to be cut at a large shot, so going on with it biased the sample.
+func (s Set) CutsStreamsBlindly() bool { return s.Version() >= 5 }
+
+// FailsAtAnUntakenShot says that an open command fails if a process ends with one of its shots in its mailbox. Before, only the log showed the loss.
+func (s Set) FailsAtAnUntakenShot() bool { return s.Version() >= 5 }

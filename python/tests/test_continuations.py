@@ -103,7 +103,6 @@ def main(args):
 """
 
 
-@pytest.mark.known_bug("'alpha' == 'beta'")
 def test_a_booking_with_other_needs_borrows_nothing(client):
     job = client.submit(source=NEEDS % "alpha")
     job.result(60)
@@ -135,7 +134,6 @@ def main(args):
 """
 
 
-@pytest.mark.known_bug("400000 == 2800000")
 def test_a_large_loan_drops_no_message_between_parts(client):
     job = client.submit(source=SCALES, parts=2)
     first = job.result(120)

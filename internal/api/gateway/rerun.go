@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/core/vm"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -157,7 +158,11 @@ func (r *recorder) rerun(ctx context.Context, program rerun.Program) (rerun.Resu
 	if err := r.record(ctx); err != nil {
 		return rerun.Result{}, err
 	}
-	r.Files = r.g.records.files
+	offered, err := r.g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Devices{}})
+	if err != nil {
+		return rerun.Result{}, err
+	}
+	r.Files, r.Devices = r.g.records.files, offered.Devices
 	result, err := r.Run(ctx, program)
 	if _, uncompiled := errors.AsType[*vm.CompileError](err); uncompiled {
 		err = badRequest{err}

@@ -16,6 +16,7 @@ type Booking struct {
 	ID     uint64
 	Device string
 	Domain reprisev1.Domain
+	Needs  *reprisev1.Needs
 }
 
 // DealingSink is a Sink that hears what a loan is made from.
@@ -52,6 +53,9 @@ func (c *Cell) noteDraw(p *process) {
 }
 
 func (c *Cell) noteIssue(cmd *command) {
+	if c.env.Follower != nil {
+		c.env.Follower.Commands(cmd.process, cmd.id)
+	}
 	if sink, listens := c.env.Sink.(DealingSink); listens {
 		sink.Issued(c.id, cmd.id, cmd.process)
 	}
@@ -71,7 +75,7 @@ func (c *Cell) noteSettlement(cmd *command, reason reprisev1.Reason) {
 
 func (c *Cell) noteBooking(r *reservation) {
 	if sink, listens := c.env.Sink.(DealingSink); listens {
-		b := Booking{Call: r, Process: r.holder, Handle: r.handle, ID: r.id}
+		b := Booking{Call: r, Process: r.holder, Handle: r.handle, ID: r.id, Needs: r.want.needs}
 		if r.state == granted {
 			b.Device, b.Domain = r.window.device, r.window.domain
 		}

@@ -169,7 +169,9 @@ func (c *Cell) Begin(epoch model.Epoch, now model.Time, inForce rules.Set) {
 
 // Apply gives the cell a decision, crossing, results or client input. It keeps in.Body.
 func (c *Cell) Apply(in *model.Input) {
-	c.causedBy(in)
+	if c.causedBy(in); in.Kind == model.KindCrossing {
+		c.hearFrom(model.CellID(in.Source))
+	}
 	if in.Kind == model.KindDecision {
 		c.decide(in)
 	} else if in.Kind != model.KindResults || !c.live || !c.agents.strange(model.SourceNode(in.Source)) {

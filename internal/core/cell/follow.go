@@ -8,7 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// Follower hears what no record tells of a cell's timing. It must not call the cell.
+// Follower hears what no record tells of a cell's run. It must not call the cell.
 type Follower interface {
 	// Listened follows each listen, and Addressed each message from a client or a caller.
 	Listened()
@@ -16,6 +16,8 @@ type Follower interface {
 	// Waits follows the start of a sleep or a timeout, and Expired comes before its end.
 	Waits(until model.Time)
 	Expired(Wait)
+	// Commands says that a process issues a command, before that is sent.
+	Commands(process, command uint64)
 }
 
 // Wait is a process's sleep or timeout.

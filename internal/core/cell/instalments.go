@@ -39,6 +39,9 @@ func (c *Cell) awaitLoan(l *journalpb.Loan) {
 // takeInstalment reports whether an item is the one that is due.
 func (c *Cell) takeInstalment(item *model.Item) bool {
 	a := &c.loan.awaited
+	if a.missing == 0 && len(item.Payload) == 0 && c.startsTogether() { // Another part has been quicker.
+		return true
+	}
 	var more journalpb.Loan
 	if a.missing == 0 || item.Key != a.next || item.Tag != a.print || proto.Unmarshal(item.Payload, &more) != nil {
 		return false
@@ -54,5 +57,15 @@ func (c *Cell) takeInstalment(item *model.Item) bool {
 func (c *Cell) expireLoan() {
 	if c.loan.missing > 0 && c.now >= c.loan.deadline && c.ending == nil {
 		c.failJob(c.mainPID(), errLoanBrokeOff)
+	}
+}
+
+// startsTogether goes by the job's language, as that is of the release that made its loan.
+func (c *Cell) startsTogether() bool { return c.m != nil && c.m.Rules().StartsPartsTogether() }
+
+// hearFrom comes before a crossing is taken. One from another part says as much as the last instalment, which it may have overtaken.
+func (c *Cell) hearFrom(sender model.CellID) {
+	if c.loan.missing == 1 && sender.Job() == c.id.Job() && c.startsTogether() {
+		c.loan.awaited = awaited{}
 	}
 }

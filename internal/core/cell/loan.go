@@ -122,7 +122,7 @@ func (c *Cell) nextLent(process uint64, booking bool) (*lentOutcome, int) {
 // lentBooking takes what a booking got in the rerun, which may be no device. It returns nil if the loan does not know the booking.
 func (c *Cell) lentBooking(r *reservation) *lentOutcome {
 	o, at := c.nextLent(r.holder, true)
-	if o == nil || o.device != "" && !r.want.allows(o.device, o.domain) {
+	if o == nil || o.device != "" && (!r.want.allows(o.device, o.domain) || c.rules.LendsWithinNeeds() && !o.meets(r.want.needs)) {
 		return nil
 	}
 	if c.spend(fuelVisit); o.device != "" {
@@ -148,7 +148,7 @@ func (c *Cell) standIn(r *reservation) bool {
 	o := c.lentBooking(r)
 	if o == nil {
 		i := c.findLent(&r.want, [sha256.Size]byte{})
-		if i < 0 || c.lendsNoMore(r.holder) {
+		if i < 0 || c.lendsNoMore(r.holder) || r.want.needs != nil && c.rules.LendsWithinNeeds() {
 			return false
 		}
 		o = &c.loan.outcomes.all[i]

@@ -11,3 +11,10 @@ func (s Set) BooksQueuedStandIns() bool { return s.Version() >= 3 }
 // LendsExactly says that an outcome which names a process answers only that process's command at that position, and that a job
 // reports the outcomes that it left unused. Before, a command that its own entry did not answer could take another's.
 func (s Set) LendsExactly() bool { return s.Version() >= 4 }
+
+// LendsWithinNeeds says that a booking with needs gets a lent device only if that met them in the rerun. Before, its needs were ignored.
+func (s Set) LendsWithinNeeds() bool { return s.Version() >= 5 }
+
+// StartsPartsTogether says that each part's last instalment is empty, and comes once all parts have their loans. Before, a part
+// ran as soon as it had its own, and its messages to the others found no process.
+func (s Set) StartsPartsTogether() bool { return s.Version() >= 5 }

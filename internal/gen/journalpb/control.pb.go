@@ -2639,6 +2639,7 @@ type Loan_Outcome struct {
 	Device  string           `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`
 	Domain  reprisev1.Domain `protobuf:"varint,5,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
 	// SHA-256 of the command's JSON. Without it, this only adds items to the outcome before.
+	// For a booking, since semantics 5, its encoded Needs.
 	Request []byte `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	// Packed: the streamed results, and then the outcome.
 	Items []byte `protobuf:"bytes,7,opt,name=items,proto3" json:"items,omitempty"`

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -116,11 +118,24 @@ func (p *part) spent(r *recordedWindow) bool {
 	return !p.anyLeftIn(r.granted.Id) && (r.used || held)
 }
 
+// meets reports whether a recorded device meets some needs, by what it met in the job or by what it offers now, and whether that is known.
+func (p *recordedPart) meets(d device, needs *reprisev1.Needs) (meets, known bool) {
+	if needs == nil || slices.ContainsFunc(p.met[d], func(met *reprisev1.Needs) bool { return cell.SurelyMeets(d.name, d.domain, met, needs) }) {
+		return true, true
+	}
+	if at := slices.IndexFunc(p.recording.Devices, func(offered *reprisev1.Device) bool { return offered.Name == d.name }); at >= 0 {
+		return grid.Meets(p.recording.Devices[at], needs), true
+	}
+	return false, !cell.SurelyMeets(d.name, d.domain, needs, needs) // Its name gives its provider.
+}
+
 // deviceFor chooses the first recorded window that no other stands for, or else the device of the next recorded command.
 func (p *part) deviceFor(w *window, taken []string) (device, bool) {
 	b := w.book
 	fits := func(d device) bool {
-		return d.name == b.Device || b.Device == "" && d.domain == b.Domain && !slices.Contains(b.Avoid, d.name) && !slices.Contains(taken, d.name)
+		asked := d.name == b.Device || b.Device == "" && d.domain == b.Domain && !slices.Contains(b.Avoid, d.name) && !slices.Contains(taken, d.name)
+		meets, _ := p.recorded.meets(d, b.Needs)
+		return asked && meets
 	}
 	for len(p.vacant) > 0 && p.spent(p.vacant[0]) {
 		p.vacant = p.vacant[1:]

@@ -28,6 +28,7 @@ type dealing struct {
 
 	booking bool
 	device  device
+	needs   *reprisev1.Needs
 	// measured says that a device's outcome was taken for the command, or in the window.
 	measured bool
 }
@@ -89,9 +90,16 @@ func (w *world) Settled(id model.CellID, command uint64, failure reprisev1.Reaso
 
 // Booked implements cell.DealingSink.
 func (w *world) Booked(id model.CellID, b cell.Booking) {
-	d := &w.parts[id.Part()].dealt
+	p := w.parts[id.Part()]
+	d := &p.dealt
+	// A loan of semantics 4 or earlier gives its stand-ins whatever they need.
+	if meets, known := p.recorded.meets(device{b.Device, b.Domain}, b.Needs); b.Device != "" && known && !meets && !p.twin(b.ID) && !w.misled {
+		p.mislead()
+		p.stop("reservation %d would borrow %s, which does not meet its needs", b.ID, b.Device)
+		return
+	}
 	if d.bookings[b.Call] == nil {
-		d.bookings[b.Call] = &dealing{pid: b.Process, process: d.lineage.Name(b.Process), order: b.Handle, booking: true}
+		d.bookings[b.Call] = &dealing{pid: b.Process, process: d.lineage.Name(b.Process), order: b.Handle, booking: true, needs: b.Needs}
 	}
 	booking := d.bookings[b.Call]
 	booking.device, d.byWindow[b.ID] = cmp.Or(booking.device, device{b.Device, b.Domain}), booking

@@ -78,3 +78,30 @@ func TestALoanThatBreaksOffFailsTheJobBeforeItRuns(t *testing.T) {
 		t.Errorf("got %v", job)
 	}
 }
+
+// Only part 1 borrows, and part 0 writes to its child at once.
+func TestNoPartRunsBeforeAllHaveTheirLoans(t *testing.T) {
+	const source = `
+def sample():
+    scale, w = recv(timeout = 0.05), book("quantum", 0.3)
+    for i in range(4):
+        run(w, "circuit", inputs = {"i": i})
+    send(pid(0, 0), scale and scale.value)
+
+def main(args):
+    if part() == 1:
+        spawn(sample, domain = "quantum")
+        send(pid(0, 0), "ready")
+    elif part() == 0:
+        send(pid(1, 1), 7)
+        return [bool(recv(timeout = 0.05)), recv().value]
+`
+	l := newLab(t, 1, rules.Latest())
+	l.SampleBytes, l.Lateness = 1200<<10, 0
+	job := l.wait(l.submit(source, &reprisev1.JobSpec{Parts: 3}))
+	next := l.wait(l.continued(job, source))
+	if l.wantBorrowed(next, job, 4, 4); next.Result.GetJson() != "[true,7]" {
+		t.Errorf("got %s, and the first job %s", next.Result, job.Result)
+	}
+	l.wantSame(next, source)
+}

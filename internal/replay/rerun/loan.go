@@ -44,7 +44,7 @@ func (r Result) Loan() *Loan {
 	}
 	for piece := range pieces(r.taken, submittedBytes) {
 		if len(l.Submitted.Outcomes) > 0 {
-			l.announce(r.taken)
+			l.announce(r.taken, r.parts)
 			break
 		}
 		l.Submitted = piece
@@ -52,11 +52,9 @@ func (r Result) Loan() *Loan {
 	return l
 }
 
-func (l *Loan) announce(taken []*dealing) {
+func (l *Loan) announce(taken []*dealing, parts int) {
+	l.parts = make([][]*dealing, parts)
 	for _, o := range taken {
-		for o.cell.Part() >= len(l.parts) {
-			l.parts = append(l.parts, nil)
-		}
 		l.parts[o.cell.Part()] = append(l.parts[o.cell.Part()], o)
 	}
 	l.Submitted = &journalpb.Loan{Instalments: make([]uint32, len(l.parts))}
@@ -76,13 +74,21 @@ func (l *Loan) announce(taken []*dealing) {
 			l.Submitted.Instalments[part]++
 		}
 		l.PartBytes = max(l.PartBytes, held)
+		l.Submitted.Instalments[part]++ // the empty one that lets it run
 	}
 	l.Submitted.Print = int64(print.Sum64())
 }
 
 // Instalments yields the inputs that must follow the submission, for the job that it has become.
-// The parts take turns, so that none waits long for its next.
+// The parts take turns, so that none waits long for its next. Each one's last is empty, and lets it run. So each input must be saved before the next is offered.
 func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.Seq[*model.Input] {
+	instalment := func(part int, number uint64, payload []byte) *model.Input {
+		item := model.Item{Key: number, Tag: l.Submitted.Print, Payload: payload}
+		return &model.Input{
+			Kind: model.KindClient, Cell: model.CellOf(job, part, lanes), Source: cell.LoanSource,
+			Seq: number, Prev: number - 1, Epoch: start, Body: item.Append(nil),
+		}
+	}
 	return func(yield func(*model.Input) bool) {
 		nexts, rounds := make([]func() (*journalpb.Loan, bool), len(l.parts)), uint64(0)
 		for part, outcomes := range l.parts {
@@ -90,19 +96,16 @@ func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.S
 			defer stop()
 			nexts[part], rounds = next, max(rounds, uint64(l.Submitted.Instalments[part]))
 		}
-		for number := uint64(1); number <= rounds; number++ {
+		for number := uint64(1); number < rounds; number++ {
 			for part, next := range nexts {
-				piece, more := next()
-				if !more {
-					continue
-				}
-				item := model.Item{Key: number, Tag: l.Submitted.Print, Payload: model.Marshal(piece)}
-				if !yield(&model.Input{
-					Kind: model.KindClient, Cell: model.CellOf(job, part, lanes), Source: cell.LoanSource,
-					Seq: number, Prev: number - 1, Epoch: start, Body: item.Append(nil),
-				}) {
+				if piece, more := next(); more && !yield(instalment(part, number, model.Marshal(piece))) {
 					return
 				}
+			}
+		}
+		for part := range l.parts {
+			if !yield(instalment(part, uint64(l.Submitted.Instalments[part]), nil)) {
+				return
 			}
 		}
 	}
@@ -116,6 +119,10 @@ func pieces(taken []*dealing, size int) iter.Seq[*journalpb.Loan] {
 			o := &journalpb.Loan_Outcome{
 				Part: uint32(d.cell.Part()), Job: uint64(d.cell.Job()), Device: d.device.name, Domain: d.device.domain,
 				Process: d.process, Rank: d.rank, Failure: d.failure, Booking: d.booking, Stream: d.stream,
+			}
+			if d.needs != nil && d.device.name != "" {
+				o.Request = model.Marshal(d.needs)
+				room -= len(o.Request)
 			}
 			c := cmp.Or(d.outcome, new(command))
 			if c.request != "" {

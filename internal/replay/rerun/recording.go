@@ -37,6 +37,8 @@ type Recording struct {
 	Through model.Epoch
 	// Files, if set, makes a file for about that many bytes. Run then keeps parts there when the context's check finds no room.
 	Files func(bytes int64) (stored.File, error)
+	// Devices are those on offer now. Without them, a recorded device suits only the needs that it is known to have met.
+	Devices []*reprisev1.Device
 
 	job   *reprisev1.Job
 	parts []*recordedPart

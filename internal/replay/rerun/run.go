@@ -49,6 +49,7 @@ type Program struct {
 type Result struct {
 	*reprisev1.Rerun
 	taken []*dealing
+	parts int
 }
 
 // world plays the grid, the devices and the clients for the parts of a rerun.
@@ -108,7 +109,7 @@ func (r *Recording) Run(ctx context.Context, program Program) (Result, error) {
 		}
 	}
 	slices.Sort(w.sentAt)
-	w.result.CommandsRecorded = uint32(len(w.sentAt))
+	w.result.CommandsRecorded, w.result.parts = uint32(len(w.sentAt)), len(w.parts)
 	if err = w.play(ctx, epochs); err == nil {
 		err = w.windUp(ctx)
 	}

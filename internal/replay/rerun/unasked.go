@@ -95,6 +95,9 @@ func (*part) Waits(model.Time) {}
 // Listened implements cell.Follower.
 func (p *part) Listened() { p.listens++ }
 
+// Commands implements cell.Follower.
+func (*part) Commands(_, _ uint64) {}
+
 // Addressed implements cell.Follower.
 func (*part) Addressed(uint64) {}
 

@@ -27,6 +27,8 @@ type recordedPart struct {
 	commands []*command
 	bySlot   map[slot]*command
 	byID     map[uint64]*command
+	// senders has the process of each command that has been issued, until that ends.
+	senders map[uint64]uint64
 	// unsent holds this epoch's commands until its block gives their order among the borrowed ones.
 	unsent map[uint64]*command
 	lent   map[origin]*journalpb.Loan_Outcome
@@ -36,6 +38,8 @@ type recordedPart struct {
 	windows map[uint64]*recordedWindow
 	// devices are those that the part had, in order of first use.
 	devices []device
+	// met has the needs of the bookings that got each.
+	met map[device][]*reprisev1.Needs
 	// runsFreely says that a device gave it results without commands.
 	runsFreely bool
 	// granted lists the windows that it had, in order.
@@ -66,6 +70,7 @@ func newRecordedPart(r *Recording, id model.CellID) *recordedPart {
 	return &recordedPart{
 		recording: r, id: id, bySlot: map[slot]*command{}, byID: map[uint64]*command{}, unsent: map[uint64]*command{},
 		lent: map[origin]*journalpb.Loan_Outcome{}, windows: map[uint64]*recordedWindow{}, recordedMail: newRecordedMail(),
+		senders: map[uint64]uint64{}, met: map[device][]*reprisev1.Needs{},
 	}
 }
 
@@ -145,7 +150,7 @@ func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 	if g := d.GetGranted(); g != nil {
 		p.windows[g.Id].granted, p.granted = g, append(p.granted, p.windows[g.Id])
 		p.windows[g.Id].grantedAt = p.now
-		p.noteDevice(device{g.Device, g.Domain})
+		p.noteDevice(device{g.Device, g.Domain}, p.windows[g.Id].book.GetNeeds())
 	}
 	for _, id := range d.GetFault().GetRevoked() {
 		entry(p.windows, id).revocation = d.GetFault()
@@ -169,17 +174,20 @@ func (p *recordedPart) noteLoan(l *journalpb.Loan) {
 		switch {
 		case int(o.Part) != p.id.Part() || !p.recording.keeps(len(o.Items)):
 		case o.Booking && o.Device != "":
-			p.noteDevice(device{o.Device, o.Domain})
+			p.noteDevice(device{o.Device, o.Domain}, decode[reprisev1.Needs](o.Request))
 		case len(o.Request) > 0:
 			p.lent[origin{o.Job, o.Command}], p.lastLent = o, o
-			p.noteDevice(device{o.Device, o.Domain})
+			p.noteDevice(device{o.Device, o.Domain}, nil)
 		case p.lastLent != nil:
 			p.lastLent.Items = append(p.lastLent.Items, o.Items...)
 		}
 	}
 }
 
-func (p *recordedPart) noteDevice(d device) {
+func (p *recordedPart) noteDevice(d device, met *reprisev1.Needs) {
+	if !slices.ContainsFunc(p.met[d], func(known *reprisev1.Needs) bool { return cell.SurelyMeets(d.name, d.domain, known, met) }) {
+		p.met[d] = append(p.met[d], met)
+	}
 	if !slices.Contains(p.devices, d) {
 		p.devices = append(p.devices, d)
 	}
@@ -274,9 +282,9 @@ func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
 		case r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_ENDED:
 			entry(p.windows, r.GetReservation().Id).ended = true
 		case d.GetCommand() != 0:
-			p.settle(d.Command, d.Process, d.Error, fromCell(d.Error))
+			p.settle(d.Command, d.Error, fromCell(d.Error))
 		case j.GetCommand() != 0:
-			p.settle(j.Command, j.Process, j.Reason, false)
+			p.settle(j.Command, j.Reason, false)
 		default:
 			p.noteFateOfAnswer(r)
 		}
@@ -284,7 +292,10 @@ func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
 	clear(p.unsent)
 }
 
+func (p *recordedPart) Commands(process, command uint64) { p.senders[command] = process }
+
 func (p *recordedPart) add(c *command) {
+	c.process = p.senders[c.id]
 	p.commands, p.byID[c.id] = append(p.commands, c), c
 }
 
@@ -302,10 +313,11 @@ func (p *recordedPart) borrowed(b *reprisev1.Borrowed) *command {
 }
 
 // settle notes the record that ends a command. An outcome that the device gave stands unless the cell overruled it.
-func (p *recordedPart) settle(id, process uint64, reason reprisev1.Reason, overruled bool) {
+func (p *recordedPart) settle(id uint64, reason reprisev1.Reason, overruled bool) {
+	delete(p.senders, id)
 	if c := p.byID[id]; c != nil {
 		delete(p.byID, id)
-		if c.process = process; overruled || c.outcome == nil {
+		if overruled || c.outcome == nil {
 			c.outcome, c.failure, c.endedAt = nil, reason, p.now
 		}
 	}

@@ -36,6 +36,8 @@ type ReplicaMessage struct {
 	DiskFull  bool  `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The sender has used most of its reserve too.
 	DiskExhausted bool `protobuf:"varint,30,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
+	// A write of the sender's has waited for so long that nobody should wait for the next.
+	DiskStuck bool `protobuf:"varint,31,opt,name=disk_stuck,json=diskStuck,proto3" json:"disk_stuck,omitempty"`
 	// From a leader: the time until its next heartbeat.
 	Beat int64 `protobuf:"varint,7,opt,name=beat,proto3" json:"beat,omitempty"`
 	// An entry that the sender knows to be committed.
@@ -70,6 +72,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_RepairRequest
 	//	*ReplicaMessage_Repair
 	//	*ReplicaMessage_Diverged
+	//	*ReplicaMessage_Detour
 	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -150,6 +153,13 @@ func (x *ReplicaMessage) GetDiskFull() bool {
 func (x *ReplicaMessage) GetDiskExhausted() bool {
 	if x != nil {
 		return x.DiskExhausted
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetDiskStuck() bool {
+	if x != nil {
+		return x.DiskStuck
 	}
 	return false
 }
@@ -306,6 +316,15 @@ func (x *ReplicaMessage) GetDiverged() *Diverged {
 	return nil
 }
 
+func (x *ReplicaMessage) GetDetour() *Detour {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Detour); ok {
+			return x.Detour
+		}
+	}
+	return nil
+}
+
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
@@ -334,6 +353,10 @@ type ReplicaMessage_Diverged struct {
 	Diverged *Diverged `protobuf:"bytes,16,opt,name=diverged,proto3,oneof"`
 }
 
+type ReplicaMessage_Detour struct {
+	Detour *Detour `protobuf:"bytes,32,opt,name=detour,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Probe) isReplicaMessage_Body() {}
@@ -345,6 +368,69 @@ func (*ReplicaMessage_RepairRequest) isReplicaMessage_Body() {}
 func (*ReplicaMessage_Repair) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Diverged) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Detour) isReplicaMessage_Body() {}
+
+// Detour is a probe or a report on its way through a third replica.
+type Detour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Message       *ReplicaMessage        `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Detour) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Detour) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Detour) GetMessage() *ReplicaMessage {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
 
 // The fields of etcd's raftpb.Message that cross the network.
 type RaftMessage struct {
@@ -365,7 +451,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[1]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +463,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[1]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +476,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{1}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -476,7 +562,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +574,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[2]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +587,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetIndex() uint64 {
@@ -544,7 +630,7 @@ type RaftSnapshot struct {
 
 func (x *RaftSnapshot) Reset() {
 	*x = RaftSnapshot{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +642,7 @@ func (x *RaftSnapshot) String() string {
 func (*RaftSnapshot) ProtoMessage() {}
 
 func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +655,7 @@ func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshot.ProtoReflect.Descriptor instead.
 func (*RaftSnapshot) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftSnapshot) GetIndex() uint64 {
@@ -606,14 +692,16 @@ type ReplicaProbe struct {
 	// The newest that the sender has heard of.
 	Absence *journalpb.Absence `protobuf:"bytes,1,opt,name=absence,proto3" json:"absence,omitempty"`
 	// Asks a receiver that has no leader to leave every term before this one.
-	LeastTerm     uint64 `protobuf:"varint,2,opt,name=least_term,json=leastTerm,proto3" json:"least_term,omitempty"`
+	LeastTerm uint64 `protobuf:"varint,2,opt,name=least_term,json=leastTerm,proto3" json:"least_term,omitempty"`
+	// Asks the receiver to probe the other voters, so that its next report knows whom it reaches.
+	Survey        bool `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaProbe) Reset() {
 	*x = ReplicaProbe{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +713,7 @@ func (x *ReplicaProbe) String() string {
 func (*ReplicaProbe) ProtoMessage() {}
 
 func (x *ReplicaProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +726,7 @@ func (x *ReplicaProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaProbe.ProtoReflect.Descriptor instead.
 func (*ReplicaProbe) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaProbe) GetAbsence() *journalpb.Absence {
@@ -653,6 +741,13 @@ func (x *ReplicaProbe) GetLeastTerm() uint64 {
 		return x.LeastTerm
 	}
 	return 0
+}
+
+func (x *ReplicaProbe) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -679,14 +774,18 @@ type ReplicaReport struct {
 	// The sender leads, or follows a leader.
 	HasLeader bool `protobuf:"varint,20,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// A term that the sender has written to its disk since it started.
-	SavedTerm     uint64 `protobuf:"varint,21,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SavedTerm uint64 `protobuf:"varint,21,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
+	// The sender takes no more entries from the leader of an earlier term than this, and last_index covers all that it took.
+	LeftForTerm uint64 `protobuf:"varint,22,opt,name=left_for_term,json=leftForTerm,proto3" json:"left_for_term,omitempty"`
+	// The sender has just heard a majority whose disks take writes, its own among them.
+	ReachesWriters bool `protobuf:"varint,23,opt,name=reaches_writers,json=reachesWriters,proto3" json:"reaches_writers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +797,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +810,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaReport) GetProbeStamp() int64 {
@@ -812,6 +911,20 @@ func (x *ReplicaReport) GetSavedTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetLeftForTerm() uint64 {
+	if x != nil {
+		return x.LeftForTerm
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetReachesWriters() bool {
+	if x != nil {
+		return x.ReachesWriters
+	}
+	return false
+}
+
 // Asks for the entries from an index that the sender cannot read from its own disk.
 type RepairRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -822,7 +935,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[6]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +947,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[6]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +960,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RepairRequest) GetIndex() uint64 {
@@ -864,7 +977,7 @@ type Repair struct {
 	Snapshot *RaftSnapshot          `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// That of the entry before the first, if the sender knows it.
 	PreviousTerm uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
-	// That of the last entry on the sender's disk, if these entries are still there too.
+	// That of the last entry in the sender's log, if these entries are still there too.
 	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -872,7 +985,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +997,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1010,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Repair) GetEntries() []*RaftEntry {
@@ -937,7 +1050,7 @@ type Diverged struct {
 
 func (x *Diverged) Reset() {
 	*x = Diverged{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1062,7 @@ func (x *Diverged) String() string {
 func (*Diverged) ProtoMessage() {}
 
 func (x *Diverged) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1075,7 @@ func (x *Diverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
 func (*Diverged) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 // Onward is a leader's append on its way to one follower through another.
@@ -980,7 +1093,7 @@ type Onward struct {
 
 func (x *Onward) Reset() {
 	*x = Onward{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1105,7 @@ func (x *Onward) String() string {
 func (*Onward) ProtoMessage() {}
 
 func (x *Onward) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1118,7 @@ func (x *Onward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Onward.ProtoReflect.Descriptor instead.
 func (*Onward) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Onward) GetFrom() uint32 {
@@ -1047,7 +1160,7 @@ var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xaa\a\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xfc\a\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -1056,7 +1169,9 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"disk_delay\x18\x05 \x01(\x03R\tdiskDelay\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12%\n" +
-	"\x0edisk_exhausted\x18\x1e \x01(\bR\rdiskExhausted\x12\x12\n" +
+	"\x0edisk_exhausted\x18\x1e \x01(\bR\rdiskExhausted\x12\x1d\n" +
+	"\n" +
+	"disk_stuck\x18\x1f \x01(\bR\tdiskStuck\x12\x12\n" +
 	"\x04beat\x18\a \x01(\x03R\x04beat\x12'\n" +
 	"\x0fcommitted_index\x18\b \x01(\x04R\x0ecommittedIndex\x12%\n" +
 	"\x0ecommitted_term\x18\t \x01(\x04R\rcommittedTerm\x12\x1a\n" +
@@ -1077,8 +1192,13 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x06report\x18\r \x01(\v2\x1e.reprise.mesh.v1.ReplicaReportH\x00R\x06report\x12G\n" +
 	"\x0erepair_request\x18\x0e \x01(\v2\x1e.reprise.mesh.v1.RepairRequestH\x00R\rrepairRequest\x121\n" +
 	"\x06repair\x18\x0f \x01(\v2\x17.reprise.mesh.v1.RepairH\x00R\x06repair\x127\n" +
-	"\bdiverged\x18\x10 \x01(\v2\x19.reprise.mesh.v1.DivergedH\x00R\bdivergedB\x06\n" +
-	"\x04body\"\xc2\x02\n" +
+	"\bdiverged\x18\x10 \x01(\v2\x19.reprise.mesh.v1.DivergedH\x00R\bdiverged\x121\n" +
+	"\x06detour\x18  \x01(\v2\x17.reprise.mesh.v1.DetourH\x00R\x06detourB\x06\n" +
+	"\x04body\"g\n" +
+	"\x06Detour\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\x129\n" +
+	"\amessage\x18\x03 \x01(\v2\x1f.reprise.mesh.v1.ReplicaMessageR\amessage\"\xc2\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1101,11 +1221,12 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x125\n" +
-	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"d\n" +
+	"\amembers\x18\x04 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\"|\n" +
 	"\fReplicaProbe\x125\n" +
 	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12\x1d\n" +
 	"\n" +
-	"least_term\x18\x02 \x01(\x04R\tleastTerm\"\x8a\x04\n" +
+	"least_term\x18\x02 \x01(\x04R\tleastTerm\x12\x16\n" +
+	"\x06survey\x18\x03 \x01(\bR\x06survey\"\xd7\x04\n" +
 	"\rReplicaReport\x12\x1f\n" +
 	"\vprobe_stamp\x18\x01 \x01(\x03R\n" +
 	"probeStamp\x12\x1b\n" +
@@ -1129,7 +1250,9 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\x14 \x01(\bR\thasLeader\x12\x1d\n" +
 	"\n" +
-	"saved_term\x18\x15 \x01(\x04R\tsavedTerm\"%\n" +
+	"saved_term\x18\x15 \x01(\x04R\tsavedTerm\x12\"\n" +
+	"\rleft_for_term\x18\x16 \x01(\x04R\vleftForTerm\x12'\n" +
+	"\x0freaches_writers\x18\x17 \x01(\bR\x0ereachesWriters\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xbb\x01\n" +
 	"\x06Repair\x124\n" +
@@ -1158,45 +1281,48 @@ func file_reprise_mesh_v1_replica_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_replica_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_reprise_mesh_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_mesh_v1_replica_proto_goTypes = []any{
 	(*ReplicaMessage)(nil),    // 0: reprise.mesh.v1.ReplicaMessage
-	(*RaftMessage)(nil),       // 1: reprise.mesh.v1.RaftMessage
-	(*RaftEntry)(nil),         // 2: reprise.mesh.v1.RaftEntry
-	(*RaftSnapshot)(nil),      // 3: reprise.mesh.v1.RaftSnapshot
-	(*ReplicaProbe)(nil),      // 4: reprise.mesh.v1.ReplicaProbe
-	(*ReplicaReport)(nil),     // 5: reprise.mesh.v1.ReplicaReport
-	(*RepairRequest)(nil),     // 6: reprise.mesh.v1.RepairRequest
-	(*Repair)(nil),            // 7: reprise.mesh.v1.Repair
-	(*Diverged)(nil),          // 8: reprise.mesh.v1.Diverged
-	(*Onward)(nil),            // 9: reprise.mesh.v1.Onward
-	(*journalpb.Members)(nil), // 10: reprise.journal.v1.Members
-	(*journalpb.Absence)(nil), // 11: reprise.journal.v1.Absence
+	(*Detour)(nil),            // 1: reprise.mesh.v1.Detour
+	(*RaftMessage)(nil),       // 2: reprise.mesh.v1.RaftMessage
+	(*RaftEntry)(nil),         // 3: reprise.mesh.v1.RaftEntry
+	(*RaftSnapshot)(nil),      // 4: reprise.mesh.v1.RaftSnapshot
+	(*ReplicaProbe)(nil),      // 5: reprise.mesh.v1.ReplicaProbe
+	(*ReplicaReport)(nil),     // 6: reprise.mesh.v1.ReplicaReport
+	(*RepairRequest)(nil),     // 7: reprise.mesh.v1.RepairRequest
+	(*Repair)(nil),            // 8: reprise.mesh.v1.Repair
+	(*Diverged)(nil),          // 9: reprise.mesh.v1.Diverged
+	(*Onward)(nil),            // 10: reprise.mesh.v1.Onward
+	(*journalpb.Members)(nil), // 11: reprise.journal.v1.Members
+	(*journalpb.Absence)(nil), // 12: reprise.journal.v1.Absence
 }
 var file_reprise_mesh_v1_replica_proto_depIdxs = []int32{
-	9,  // 0: reprise.mesh.v1.ReplicaMessage.onward:type_name -> reprise.mesh.v1.Onward
-	1,  // 1: reprise.mesh.v1.ReplicaMessage.raft:type_name -> reprise.mesh.v1.RaftMessage
-	4,  // 2: reprise.mesh.v1.ReplicaMessage.probe:type_name -> reprise.mesh.v1.ReplicaProbe
-	5,  // 3: reprise.mesh.v1.ReplicaMessage.report:type_name -> reprise.mesh.v1.ReplicaReport
-	6,  // 4: reprise.mesh.v1.ReplicaMessage.repair_request:type_name -> reprise.mesh.v1.RepairRequest
-	7,  // 5: reprise.mesh.v1.ReplicaMessage.repair:type_name -> reprise.mesh.v1.Repair
-	8,  // 6: reprise.mesh.v1.ReplicaMessage.diverged:type_name -> reprise.mesh.v1.Diverged
-	2,  // 7: reprise.mesh.v1.RaftMessage.entries:type_name -> reprise.mesh.v1.RaftEntry
-	3,  // 8: reprise.mesh.v1.RaftMessage.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
-	10, // 9: reprise.mesh.v1.RaftEntry.members:type_name -> reprise.journal.v1.Members
-	10, // 10: reprise.mesh.v1.RaftSnapshot.members:type_name -> reprise.journal.v1.Members
-	11, // 11: reprise.mesh.v1.ReplicaProbe.absence:type_name -> reprise.journal.v1.Absence
-	10, // 12: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
-	11, // 13: reprise.mesh.v1.ReplicaReport.absence:type_name -> reprise.journal.v1.Absence
-	11, // 14: reprise.mesh.v1.ReplicaReport.saved_absence:type_name -> reprise.journal.v1.Absence
-	2,  // 15: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
-	3,  // 16: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
-	1,  // 17: reprise.mesh.v1.Onward.append:type_name -> reprise.mesh.v1.RaftMessage
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 0: reprise.mesh.v1.ReplicaMessage.onward:type_name -> reprise.mesh.v1.Onward
+	2,  // 1: reprise.mesh.v1.ReplicaMessage.raft:type_name -> reprise.mesh.v1.RaftMessage
+	5,  // 2: reprise.mesh.v1.ReplicaMessage.probe:type_name -> reprise.mesh.v1.ReplicaProbe
+	6,  // 3: reprise.mesh.v1.ReplicaMessage.report:type_name -> reprise.mesh.v1.ReplicaReport
+	7,  // 4: reprise.mesh.v1.ReplicaMessage.repair_request:type_name -> reprise.mesh.v1.RepairRequest
+	8,  // 5: reprise.mesh.v1.ReplicaMessage.repair:type_name -> reprise.mesh.v1.Repair
+	9,  // 6: reprise.mesh.v1.ReplicaMessage.diverged:type_name -> reprise.mesh.v1.Diverged
+	1,  // 7: reprise.mesh.v1.ReplicaMessage.detour:type_name -> reprise.mesh.v1.Detour
+	0,  // 8: reprise.mesh.v1.Detour.message:type_name -> reprise.mesh.v1.ReplicaMessage
+	3,  // 9: reprise.mesh.v1.RaftMessage.entries:type_name -> reprise.mesh.v1.RaftEntry
+	4,  // 10: reprise.mesh.v1.RaftMessage.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
+	11, // 11: reprise.mesh.v1.RaftEntry.members:type_name -> reprise.journal.v1.Members
+	11, // 12: reprise.mesh.v1.RaftSnapshot.members:type_name -> reprise.journal.v1.Members
+	12, // 13: reprise.mesh.v1.ReplicaProbe.absence:type_name -> reprise.journal.v1.Absence
+	11, // 14: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
+	12, // 15: reprise.mesh.v1.ReplicaReport.absence:type_name -> reprise.journal.v1.Absence
+	12, // 16: reprise.mesh.v1.ReplicaReport.saved_absence:type_name -> reprise.journal.v1.Absence
+	3,  // 17: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
+	4,  // 18: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
+	2,  // 19: reprise.mesh.v1.Onward.append:type_name -> reprise.mesh.v1.RaftMessage
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_replica_proto_init() }
@@ -1211,6 +1337,7 @@ func file_reprise_mesh_v1_replica_proto_init() {
 		(*ReplicaMessage_RepairRequest)(nil),
 		(*ReplicaMessage_Repair)(nil),
 		(*ReplicaMessage_Diverged)(nil),
+		(*ReplicaMessage_Detour)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1218,7 +1345,7 @@ func file_reprise_mesh_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_replica_proto_rawDesc), len(file_reprise_mesh_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ Only the last was built, in `core/hosting`. It takes the fair queue's accounts o
 Use alone would give every free core to whoever has used least, so the cores that a researcher holds come first.
 
 A runner reports its whole state, so a lost or repeated report does no harm. An idle one journals nothing: if it has died, the next script that it gets finds that out, and loses 6 s.
+All idle runners must then report before they get a script, so that a dead rack costs no more than one dead machine. Heartbeats from idle runners would fill the journal for ever.
+A turn is only offered until its runner reports it, and the runner starts the script after that. So only a script that may have run is blamed for a crash.
 Cores are freed by that report and not by the job's end, since the processes live on until then. Time is counted in ticks, because a deadline would end every turn after an outage.
 
 ## One incarnation at a time
@@ -32,7 +34,8 @@ Instead the job's spec asks for the runner, and the job keeps the runner's `begi
 ## Authority
 
 The script has no token, and no network. Its runner makes one for each job, from the job's number and a secret whose hash is in its offer. A gateway takes it while the grid has
-that job on that runner. A journaled token for each job would have cost a round trip, and would have stayed in the grid for ever.
+that job on that runner, and the runner has reported the turn. A report takes a certificate, so one rule shuts out a runner that was removed, revoked or left behind by a new authority.
+The first two lose their turns at once, and the third by its silence. A journaled token for each job would have cost a round trip, and would have stayed in the grid for ever.
 
 The sandbox first cleared the whole environment. The crash test then found reruns that differed in the last digit of an angle, because the runner's `OPENBLAS_CORETYPE` had not reached
 the script. Such variables now pass, and two runners are alike only if they agree in them.

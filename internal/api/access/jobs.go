@@ -31,7 +31,8 @@ func RefuseToJob(procedure string) error {
 		fmt.Errorf("a script on a runner has authority over its own job alone, and cannot call %s; use `reprise run` for that", path.Base(procedure)))
 }
 
-// jobTokens checks those that runners make. One holds while the grid has its job on the runner whose secret it bears.
+// jobTokens checks those that runners make. One holds while the grid has its job on the runner whose secret it bears,
+// and that runner has reported the turn. A report takes a certificate, so the secret alone gets no new job.
 type jobTokens struct {
 	load    func(context.Context) (*journalpb.Placements, error)
 	loading singleflight.Group
@@ -63,7 +64,9 @@ func (j *jobTokens) refresh(ctx context.Context) error {
 		next.secrets[r.Offer.Node] = r.Offer.SecretHash
 	}
 	for _, s := range all.GetScripts() {
-		next.scripts[s.Job] = s
+		if !s.Offered {
+			next.scripts[s.Job] = s
+		}
 	}
 	j.latest.Store(next)
 	return nil

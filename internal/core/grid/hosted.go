@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // hosted is the grid as hosting.Jobs.
@@ -14,6 +15,8 @@ func (h hosted) Standing(id uint64) (running, setBack bool) {
 	j := h.g.job(model.JobID(id))
 	return j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING, j != nil && j.loss != 0
 }
+
+func (h hosted) Rules() rules.Set { return h.g.Rules() }
 
 func (h hosted) Log(p *reprisev1.Placement) {
 	act := &reprisev1.Act{Kind: "placement", Subject: fmt.Sprint("job ", p.Job), Placement: p}

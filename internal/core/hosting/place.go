@@ -85,6 +85,8 @@ func (p *Pool) WaitingFor(job uint64, jobs Jobs) string {
 type room struct {
 	offer         *journalpb.RunnerOffer
 	cores, memory int64
+	// doubted says that it is idle, and owes a report.
+	doubted bool
 }
 
 // claim is a waiting script's place in the order.
@@ -99,7 +101,7 @@ func (p *Pool) place(jobs Jobs) {
 	var rooms []*room
 	byNode, held := map[uint32]*room{}, map[string]int64{}
 	for node, r := range p.runners.Scan {
-		byNode[node] = &room{offer: r.Offer, cores: int64(r.Offer.Cores), memory: int64(r.Offer.MemoryMib)}
+		byNode[node] = &room{offer: r.Offer, cores: int64(r.Offer.Cores), memory: int64(r.Offer.MemoryMib), doubted: r.Silent > 0}
 		rooms = append(rooms, byNode[node])
 	}
 	for _, s := range p.scripts.Scan {
@@ -108,11 +110,12 @@ func (p *Pool) place(jobs Jobs) {
 			held[s.Owner] += int64(s.Needs.Cores)
 		}
 	}
+	rooms = slices.DeleteFunc(rooms, func(r *room) bool { return r.doubted })
 	for _, c := range p.claims(rooms, held, jobs) {
 		s := c.script
 		if best := bestFor(s, rooms); best != nil && best.has(s) {
 			best.take(s)
-			s.Runner, s.Turn = best.offer.Node, s.Turn+1
+			s.Runner, s.Turn, s.Offered = best.offer.Node, s.Turn+1, jobs.Rules().OffersTurns()
 			jobs.Log(placementOf(s, ""))
 		} else if best != nil {
 			// No later script gets this runner, or small ones would keep a large one out for ever.
@@ -155,5 +158,5 @@ func (r *room) has(s *journalpb.HostedScript) bool {
 }
 
 func (r *room) take(s *journalpb.HostedScript) {
-	r.cores, r.memory = r.cores-int64(s.Needs.Cores), r.memory-int64(s.Needs.MemoryMib)
+	r.cores, r.memory, r.doubted = r.cores-int64(s.Needs.Cores), r.memory-int64(s.Needs.MemoryMib), false
 }

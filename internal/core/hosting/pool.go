@@ -16,13 +16,14 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/queue"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 const (
 	// MaxCrashes in a row, with no progress between them, fail a job. The runner of its next turn sees to that.
 	MaxCrashes = 5
-	// A runner that holds scripts is given up after silentTicks.
+	// A runner that holds scripts, or is in doubt, is given up after silentTicks.
 	silentTicks = 5
 	tick        = model.Time(1e9)
 )
@@ -32,6 +33,7 @@ type Jobs interface {
 	// Standing says whether a job is running, and whether a recovery has set it back.
 	Standing(job uint64) (running, setBack bool)
 	Log(*reprisev1.Placement)
+	Rules() rules.Set
 }
 
 // Pool has the runners and their scripts. The zero value is empty.
@@ -53,6 +55,10 @@ func (p *Pool) Add(job uint64, owner string, needs *reprisev1.Hosting) {
 // Hear takes a runner's report.
 func (p *Pool) Hear(report *journalpb.RunnerReport, jobs Jobs) {
 	offer := report.GetOffer()
+	if report.GetBarred() && offer.GetNode() != 0 {
+		p.drop(offer.Node, "was removed or revoked", false, jobs)
+		return
+	}
 	r, known := p.runners.Get(offer.GetNode())
 	if offer.GetNode() == 0 || known && offer.Started < r.Offer.Started {
 		return
@@ -62,7 +68,7 @@ func (p *Pool) Hear(report *journalpb.RunnerReport, jobs Jobs) {
 		r, p.changed = &journalpb.HostingRunner{Offer: offer}, true
 		p.runners.Set(offer.Node, r)
 	}
-	r.Silent = 0
+	r.Silent = 0 // One that was in doubt gets scripts again from the next tick.
 	for _, turn := range report.Turns {
 		if s, _ := p.scripts.Get(turn.Job); s.GetRunner() == offer.Node && s.Turn == turn.Turn {
 			p.hearOf(s, r.Offer, turn, jobs)
@@ -74,7 +80,7 @@ func (p *Pool) Hear(report *journalpb.RunnerReport, jobs Jobs) {
 }
 
 func (p *Pool) hearOf(s *journalpb.HostedScript, at *journalpb.RunnerOffer, turn *journalpb.TurnReport, jobs Jobs) {
-	if turn.Progressed {
+	if s.Offered = false; turn.Progressed {
 		s.Crashes, s.Kind = 0, environmentFor(s, at).GetKind()
 	}
 	switch {
@@ -88,16 +94,17 @@ func (p *Pool) hearOf(s *journalpb.HostedScript, at *journalpb.RunnerOffer, turn
 
 func (p *Pool) unseat(s *journalpb.HostedScript, why string, crashed bool, jobs Jobs) {
 	jobs.Log(placementOf(s, why))
-	if s.Runner, p.changed = 0, true; crashed {
+	if crashed && !s.Offered {
 		s.Crash, s.Rest, s.Crashes = why, min(s.Crashes, MaxCrashes), s.Crashes+1
 	}
+	s.Runner, s.Offered, p.changed = 0, false, true
 }
 
 func placementOf(s *journalpb.HostedScript, ended string) *reprisev1.Placement {
 	return &reprisev1.Placement{Job: s.Job, Runner: model.NodeID(s.Runner).String(), Turn: s.Turn, Ended: ended}
 }
 
-// drop forgets a runner. Its crash counts against its scripts, since one of them may be the cause.
+// drop forgets a runner. Its crash counts against the scripts that it had begun, since one of them may be the cause.
 func (p *Pool) drop(node uint32, what string, crashed bool, jobs Jobs) {
 	p.runners.Delete(node)
 	for _, s := range p.scripts.Scan {
@@ -123,17 +130,30 @@ func (p *Pool) EndEpoch(before, now model.Time, jobs Jobs) {
 func (p *Pool) tick(now model.Time, jobs Jobs) {
 	busy := map[uint32]bool{}
 	for _, s := range p.scripts.Scan {
-		if s.Rest -= min(s.Rest, 1); s.Runner != 0 {
-			s.Seconds, busy[s.Runner] = s.Seconds+1, true
-			p.uses.Charge(p.account(s.Owner), model.Time(s.Needs.Cores)*tick, now)
+		if s.Rest -= min(s.Rest, 1); s.Runner == 0 {
+			continue
 		}
+		if busy[s.Runner] = true; !s.Offered {
+			s.Seconds++
+		}
+		p.uses.Charge(p.account(s.Owner), model.Time(s.Needs.Cores)*tick, now)
 	}
+	lost := false
 	for _, r := range p.runners.Values() {
-		if !busy[r.Offer.Node] {
+		if !busy[r.Offer.Node] && r.Silent == 0 {
 			continue
 		}
 		if r.Silent++; r.Silent > silentTicks {
 			p.drop(r.Offer.Node, "fell silent", true, jobs)
+			lost = lost || busy[r.Offer.Node]
+		}
+	}
+	if lost && jobs.Rules().OffersTurns() {
+		// Idle runners journal nothing, so any number may be dead too. Each must now speak before it gets a script.
+		for node, r := range p.runners.Scan {
+			if !busy[node] {
+				r.Silent = max(r.Silent, 1)
+			}
 		}
 	}
 }

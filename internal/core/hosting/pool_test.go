@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -23,6 +24,7 @@ type world struct {
 
 func (w *world) Standing(job uint64) (running, setBack bool) { return true, job == w.setBack }
 func (w *world) Log(p *reprisev1.Placement)                  { w.log = append(w.log, p) }
+func (w *world) Rules() rules.Set                            { return rules.Latest() }
 
 func (w *world) submit(owner string, cores ...uint32) {
 	for _, n := range cores {
@@ -103,6 +105,53 @@ func TestASilentRunnersScriptMovesOnlyToALikeOneAndAnOutageIsNoSilence(t *testin
 	if s := w.Placements(0).Scripts; len(s) != 1 || s[0].Turn != 2 || model.NodeID(s[0].Runner).Number() != 3 {
 		t.Fatalf("placed: %v", s)
 	}
+}
+
+func TestAnyNumberOfRunnersThatDiedIdleCostAScriptOneSilenceAndNoCrash(t *testing.T) {
+	w, live := new(world), offer(100, 1, "a")
+	for number := 1; number < 100; number++ {
+		w.report(offer(number, 1, "a"))
+	}
+	w.report(live)
+	w.submit("ada", 1)
+	for range silentTicks + 1 {
+		w.pass(tick)
+	}
+	w.report(live)
+	w.pass(tick)
+	if s := w.Placements(live.Node).Scripts; len(s) != 1 || s[0].Crashes != 0 || s[0].Seconds != 0 || !s[0].Offered {
+		t.Fatalf("the live runner has %v", s)
+	}
+	for range silentTicks {
+		w.report(live, &journalpb.TurnReport{Job: 1, Turn: 2})
+		w.pass(tick)
+	}
+	if all := w.Placements(0); len(all.Runners) != 1 || all.Scripts[0].Offered || all.Scripts[0].Seconds != silentTicks {
+		t.Fatalf("the pool has %d runners, and %v", len(all.Runners), all.Scripts)
+	}
+}
+
+func TestAScriptThatKillsItsRunnerAtOnceHasCrashed(t *testing.T) {
+	w, at := new(world), offer(1, 1, "a")
+	w.report(at)
+	w.submit("ada", 1)
+	w.report(at, &journalpb.TurnReport{Job: 1, Turn: 1})
+	again := offer(1, 1, "a")
+	again.SecretHash = []byte{1}
+	w.report(again)
+	if s := w.Placements(0).Scripts; len(s) != 1 || s[0].Crashes != 1 {
+		t.Fatalf("placed: %v", s)
+	}
+}
+
+func TestABarredRunnerLosesItsScriptsAtOnceAndGetsNoMore(t *testing.T) {
+	w, at := new(world), offer(1, 2, "a")
+	at.Started = 7
+	w.report(at)
+	w.submit("ada", 1)
+	w.Hear(&journalpb.RunnerReport{Offer: &journalpb.RunnerOffer{Node: at.Node}, Leaving: true, Barred: true}, w)
+	w.submit("ada", 1)
+	w.expect(t)
 }
 
 func TestAJobThatWasSetBackGetsNoFurtherTurn(t *testing.T) {

@@ -177,7 +177,9 @@ type RunnerReport struct {
 	Offer *RunnerOffer           `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
 	Turns []*TurnReport          `protobuf:"bytes,2,rep,name=turns,proto3" json:"turns,omitempty"`
 	// It is stopping, or has been drained.
-	Leaving       bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The cluster's own word that it has removed or revoked the runner. The offer then has only the node.
+	Barred        bool `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *RunnerReport) GetTurns() []*TurnReport {
 func (x *RunnerReport) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *RunnerReport) GetBarred() bool {
+	if x != nil {
+		return x.Barred
 	}
 	return false
 }
@@ -329,7 +338,9 @@ type HostedScript struct {
 	Crashes uint32 `protobuf:"varint,8,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	Crash   string `protobuf:"bytes,9,opt,name=crash,proto3" json:"crash,omitempty"`
 	// Seconds until it may be placed again.
-	Rest          uint32 `protobuf:"varint,10,opt,name=rest,proto3" json:"rest,omitempty"`
+	Rest uint32 `protobuf:"varint,10,opt,name=rest,proto3" json:"rest,omitempty"`
+	// Its runner has yet to report this turn. Until then the turn has not begun, and the runner has no authority over the job.
+	Offered       bool `protobuf:"varint,11,opt,name=offered,proto3" json:"offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,10 +445,17 @@ func (x *HostedScript) GetRest() uint32 {
 	return 0
 }
 
+func (x *HostedScript) GetOffered() bool {
+	if x != nil {
+		return x.Offered
+	}
+	return false
+}
+
 type HostingRunner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Offer *RunnerOffer           `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
-	// Seconds for which it has held scripts and said nothing.
+	// Seconds for which it has said nothing while it held scripts, or since it was doubted.
 	Silent        uint32 `protobuf:"varint,2,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -611,11 +629,12 @@ const file_reprise_journal_v1_hosting_proto_rawDesc = "" +
 	"\bonly_for\x18\a \x01(\tR\aonlyFor\";\n" +
 	"\x11RunnerEnvironment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\tR\x04kind\"\x95\x01\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\"\xad\x01\n" +
 	"\fRunnerReport\x125\n" +
 	"\x05offer\x18\x01 \x01(\v2\x1f.reprise.journal.v1.RunnerOfferR\x05offer\x124\n" +
 	"\x05turns\x18\x02 \x03(\v2\x1e.reprise.journal.v1.TurnReportR\x05turns\x12\x18\n" +
-	"\aleaving\x18\x03 \x01(\bR\aleaving\"|\n" +
+	"\aleaving\x18\x03 \x01(\bR\aleaving\x12\x16\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\"|\n" +
 	"\n" +
 	"TurnReport\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
@@ -624,7 +643,7 @@ const file_reprise_journal_v1_hosting_proto_rawDesc = "" +
 	"progressed\x18\x03 \x01(\bR\n" +
 	"progressed\x12\x12\n" +
 	"\x04over\x18\x04 \x01(\bR\x04over\x12\x14\n" +
-	"\x05crash\x18\x05 \x01(\tR\x05crash\"\xff\x01\n" +
+	"\x05crash\x18\x05 \x01(\tR\x05crash\"\x99\x02\n" +
 	"\fHostedScript\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12)\n" +
@@ -636,7 +655,8 @@ const file_reprise_journal_v1_hosting_proto_rawDesc = "" +
 	"\acrashes\x18\b \x01(\rR\acrashes\x12\x14\n" +
 	"\x05crash\x18\t \x01(\tR\x05crash\x12\x12\n" +
 	"\x04rest\x18\n" +
-	" \x01(\rR\x04rest\"^\n" +
+	" \x01(\rR\x04rest\x12\x18\n" +
+	"\aoffered\x18\v \x01(\bR\aoffered\"^\n" +
 	"\rHostingRunner\x125\n" +
 	"\x05offer\x18\x01 \x01(\v2\x1f.reprise.journal.v1.RunnerOfferR\x05offer\x12\x16\n" +
 	"\x06silent\x18\x02 \x01(\rR\x06silent\"Z\n" +

@@ -49,7 +49,9 @@ type Runner struct {
 	environments map[string]environment
 	// turns has each job's, until it is over and the grid has let it go.
 	turns map[uint64]*turn
-	tasks sync.WaitGroup
+	// offered are those that it accepts, and starts once the grid has that on record. So a script that kills it is known to have begun.
+	offered []*journalpb.TurnReport
+	tasks   sync.WaitGroup
 	// ended has word that a turn is over.
 	ended   chan struct{}
 	running atomic.Int32
@@ -78,17 +80,19 @@ func (r *Runner) Run(ctx context.Context) {
 	)
 	for ctx.Err() == nil {
 		report, now := r.report(), time.Now()
-		save := !proto.Equal(report, saved) || (!known || len(r.turns) > 0) && now.Sub(savedAt) >= beat
+		save := !proto.Equal(report, saved) || (!known || len(report.Turns) > 0) && now.Sub(savedAt) >= beat
 		placed, err := r.poll(ctx, report, save)
 		if err == nil {
-			if known = len(placed.Runners) > 0; save {
+			if known = len(placed.Runners) > 0 && placed.Runners[0].Silent == 0; save {
 				saved, savedAt = report, now
 			}
 			r.follow(ctx, placed.Scripts)
 		} else if !failing && ctx.Err() == nil {
 			r.Log.Warn("waiting for the cluster", "error", err)
 		}
-		failing = err != nil
+		if failing = err != nil; !failing && len(r.offered) > 0 && !proto.Equal(r.report(), saved) {
+			continue
+		}
 		select {
 		case <-time.After(pollEvery):
 		case <-r.ended:
@@ -109,7 +113,7 @@ func (r *Runner) poll(ctx context.Context, report *journalpb.RunnerReport, save 
 }
 
 func (r *Runner) report() *journalpb.RunnerReport {
-	report := &journalpb.RunnerReport{Offer: r.offer}
+	report := &journalpb.RunnerReport{Offer: r.offer, Turns: slices.Clone(r.offered)}
 	for _, job := range slices.Sorted(maps.Keys(r.turns)) {
 		report.Turns = append(report.Turns, r.turns[job].report())
 	}
@@ -131,8 +135,11 @@ func (r *Runner) follow(ctx context.Context, placed []*journalpb.HostedScript) {
 			delete(r.turns, job)
 		}
 	}
+	r.offered = nil
 	for _, s := range placed {
-		if r.turns[s.Job] == nil {
+		if s.Offered {
+			r.offered = append(r.offered, &journalpb.TurnReport{Job: s.Job, Turn: s.Turn})
+		} else if r.turns[s.Job] == nil {
 			r.turns[s.Job] = r.start(ctx, s)
 		}
 	}

@@ -3,6 +3,8 @@ package control
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -19,6 +21,23 @@ func (c *Leader) tellRemovedAgents() {
 	}
 }
 
+// barRunners ends the turns of the runners that a change removes or revokes. Their silence would too, but only after seconds.
+func (c *Leader) barRunners(next *journalpb.Topology) {
+	barred := slices.DeleteFunc(slices.Clone(next.Removed), func(id uint32) bool { return slices.Contains(c.topology.Removed, id) })
+	for _, r := range next.Revoked {
+		if !slices.ContainsFunc(c.topology.Revoked, func(old *journalpb.Revocation) bool { return proto.Equal(old, r) }) {
+			barred = append(barred, r.Node)
+		}
+	}
+	for _, id := range barred {
+		if model.NodeID(id).Role() == model.Runner {
+			// Rules that lack Barred take it for the leaving of an earlier start, which changes nothing.
+			report := &journalpb.RunnerReport{Offer: &journalpb.RunnerOffer{Node: id}, Leaving: true, Barred: true}
+			c.control(&journalpb.Control{Kind: &journalpb.Control_Runner{Runner: report}})
+		}
+	}
+}
+
 func (c *Leader) setTopology(next *journalpb.Topology) {
 	c.topology, c.intake.lanes = next, len(next.Lanes)-1
 	c.writer.Record(model.KindTopology, next)
@@ -31,6 +50,7 @@ func (c *Leader) changeTopology(from actor.Addr, m *meshpb.SetTopology) {
 			c.control(&journalpb.Control{Kind: &journalpb.Control_ChangeTopology{ChangeTopology: m.Request}, Author: m.Author})
 		}
 		c.staff.unbalanced = true
+		c.barRunners(next)
 		c.setTopology(next)
 		c.tellRemovedAgents()
 	}

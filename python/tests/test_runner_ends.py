@@ -1,0 +1,21 @@
+"""Runners that are taken out of a cluster."""
+
+import signal
+
+from cluster import Cluster, Runner, eventually
+
+
+def test_a_revoked_runner_loses_its_script_at_once(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("REPRISE_BINARY", str(cluster.binary))
+    (tmp_path / "trial.py").write_text("import time\nprint('begun')\ntime.sleep(600)\n")
+    grid = Cluster(cluster.binary, tmp_path / "grid", runners=1)
+    try:
+        with Runner(grid, "runner-1") as runner:
+            job = grid.operator.submit_script(tmp_path / "trial.py", await_runner=True)
+            eventually(job.output)
+            runner.process.send_signal(signal.SIGSTOP)
+            grid.cli("cluster", "revoke", "runner-1", "--dir", grid.folder)
+            eventually(lambda: "a runner" in job.status().waiting_for)
+            assert "runner-1 was removed or revoked" in grid.cli("logs", "--grid-only", "--kind", "act", "--json")
+    finally:
+        grid.stop()

@@ -1191,6 +1191,8 @@ type Job struct {
 	DevicesOmitted bool `protobuf:"varint,122,opt,name=devices_omitted,json=devicesOmitted,proto3" json:"devices_omitted,omitempty"`
 	// Once it has a revision: a hash of the tags and sharing that it was submitted with, by which a retry is recognised.
 	AskedHash uint64 `protobuf:"fixed64,123,opt,name=asked_hash,json=askedHash,proto3" json:"asked_hash,omitempty"`
+	// A hash of the latest change to an array or schedule that covered its members. Since semantics 5.
+	CoverHash uint64 `protobuf:"fixed64,160,opt,name=cover_hash,json=coverHash,proto3" json:"cover_hash,omitempty"`
 	// It has no parts and no log: it is an array or a schedule, or still waits for others, or ended while it waited.
 	// A job that starts later gets a new start_epoch. Since semantics 4, like the next five.
 	Unstarted bool `protobuf:"varint,140,opt,name=unstarted,proto3" json:"unstarted,omitempty"`
@@ -1454,6 +1456,13 @@ func (x *Job) GetDevicesOmitted() bool {
 func (x *Job) GetAskedHash() uint64 {
 	if x != nil {
 		return x.AskedHash
+	}
+	return 0
+}
+
+func (x *Job) GetCoverHash() uint64 {
+	if x != nil {
+		return x.CoverHash
 	}
 	return 0
 }
@@ -2540,7 +2549,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\x84\v\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xa4\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -2578,7 +2587,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\adevices\x18y \x03(\v2\x15.reprise.v1.DeviceUseR\adevices\x12'\n" +
 	"\x0fdevices_omitted\x18z \x01(\bR\x0edevicesOmitted\x12\x1d\n" +
 	"\n" +
-	"asked_hash\x18{ \x01(\x06R\taskedHash\x12\x1d\n" +
+	"asked_hash\x18{ \x01(\x06R\taskedHash\x12\x1e\n" +
+	"\n" +
+	"cover_hash\x18\xa0\x01 \x01(\x06R\tcoverHash\x12\x1d\n" +
 	"\tunstarted\x18\x8c\x01 \x01(\bR\tunstarted\x12\x17\n" +
 	"\x06parent\x18\x8d\x01 \x01(\x04R\x06parent\x12\x15\n" +
 	"\x05index\x18\x8e\x01 \x01(\x04R\x05index\x12 \n" +

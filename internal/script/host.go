@@ -155,6 +155,9 @@ func hasReplies(e *record.Entry) bool {
 
 // run starts the script, and returns once it is gone. The error says why it did not reach its own end, and may be a *Difference.
 func (h *host) run(ctx context.Context, python *process.Python, manifest *record.Manifest, at site) (end record.End, err error) {
+	if !filepath.IsLocal(manifest.Main) {
+		return end, fmt.Errorf("the job's script %q lies outside its folder", manifest.Main)
+	}
 	ctx, h.stop = context.WithCancelCause(ctx)
 	defer h.stop(nil)
 	defer func() { h.finishLines(err == nil) }()

@@ -208,7 +208,8 @@ def test_anothers_script_sees_nothing_of_yours_even_if_you_act_for_its_owner(clu
 
 
 SHARES = """
-import multiprocessing, tempfile
+import multiprocessing, socket, tempfile
+socket.gethostbyname("localhost")
 with multiprocessing.Lock(), tempfile.TemporaryFile(dir="/tmp") as file:
     print(file.write(b"scratch"))
 """
@@ -219,6 +220,10 @@ def test_anothers_script_has_locks_and_temporary_files_as_on_a_runner(cli, tmp_p
     cli("token", "create", "locker", "--out=locker.json")
     job = last_json(cli("run", "shares.py", "--json", REPRISE_CONFIG="locker.json"))["job"]
     assert cli("rerun", job).stdout == "7\n"
+
+    (linked := tmp_path / "python3").symlink_to(os.path.realpath(sys.executable))
+    subprocess.run([linked, "-m", "venv", "--without-pip", "--system-site-packages", tmp_path / "venv"], check=True)
+    assert cli("rerun", job, "--python", tmp_path / "venv" / "bin" / "python").stdout == "7\n"
 
 
 @pytest.mark.parametrize("name", ["format1", "format2"])

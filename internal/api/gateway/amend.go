@@ -91,7 +91,7 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 		next := amendmentOf(job, req)
 		// Members may differ from their parent, so only an amendment that has taken effect settles it for them.
 		stands := changesNothing(next, job) && (job.Members == nil || !g.coversMembers() || proto.Size(next.Cover.GetChange()) == 0 ||
-			saved.Revision != 0 && job.Revision >= saved.Revision && changesNothing(saved, job))
+			saved.Revision != 0 && job.Revision >= saved.Revision && job.CoverHash == grid.CoverHash(saved))
 		if stands || req.Revision != nil && *req.Revision != job.Revision {
 			job, err = g.withArgs(ctx, job, err)
 			return &reprisev1.AmendJobResponse{Job: job, Stale: !stands}, err

@@ -29,6 +29,8 @@ type quirks struct {
 	code             string
 	// signed is added to the ID token. If it is nil, there is none.
 	signed object
+	// projects are added to the settings before the refresh.
+	projects map[string][]string
 }
 
 // renewOperator logs an operator in, and returns her token before and after a renewal.
@@ -65,13 +67,14 @@ func renewOperator(t *testing.T, q quirks) (before, after *journalpb.Token) {
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
 	defer server.Close()
-	p := signon.New(signon.Settings{Issuer: server.URL, ClientID: "reprise", ClientSecret: "s", Operators: []string{"leads"}}, 0, 0)
+	settings := signon.Settings{Issuer: server.URL, ClientID: "reprise", ClientSecret: "s", Operators: []string{"leads"}}
 	request := &reprisev1.LogInRequest{IdToken: sign(server.URL, object{"groups": "leads"}), RefreshToken: "r", Hash: make([]byte, 32), Renewal: "key"}
-	first, err := p.LogIn(t.Context(), request, nameless)
+	first, err := signon.New(settings, 0, 0).LogIn(t.Context(), request, nameless)
 	if err != nil {
 		t.Fatal(err)
 	}
-	next, err := p.Renew(t.Context(), first.Token, "key")
+	settings.Projects = q.projects
+	next, err := signon.New(settings, 0, 0).Renew(t.Context(), first.Token, "key")
 	if refreshes.Load() != 1 {
 		t.Errorf("the refresh token was used %d times: %v", refreshes.Load(), err)
 	}
@@ -84,14 +87,16 @@ func TestOnlyListedAnswersEndOrExtendALogin(t *testing.T) {
 		"confirmed": {
 			{signed: object{"groups": "leads"}}, {signed: object{"groups": "leads"}, secretInForm: true},
 			{signed: object{"groups": "leads", "aud": both, "azp": "reprise"}},
+			{signed: object{"groups": "leads"}, projects: map[string][]string{"ada": {"leads"}}},
 		},
 		"ended": {
 			{status: 400, code: "invalid_grant"}, {status: 400, code: "invalid_grant", secretInForm: true},
 			{signed: object{}}, {signed: object{}, userInfo: 401},
+			{signed: object{"groups": "leads"}, projects: map[string][]string{"ada": {"others"}}},
 		},
 		"extended": {{status: 503}, {status: 429}, {status: 400, code: "temporarily_unavailable"}, {signed: object{}, userInfo: 503}},
 		"left": {
-			{status: 400, code: "unauthorized_client"}, {status: 401, code: "invalid_client"}, {status: 403}, {},
+			{status: 400, code: "unauthorized_client"}, {status: 401, code: "invalid_client"}, {status: 403}, {}, {signed: object{}, userInfo: 404},
 			{signed: object{"groups": "leads", "aud": both}}, {signed: object{"groups": "leads", "azp": "wiki"}},
 			{signed: object{"groups": "leads", "exp": 1}}, {signed: object{"_claim_names": object{"groups": "elsewhere"}}},
 		},

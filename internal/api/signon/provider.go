@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -78,6 +79,12 @@ func (p *Provider) verify(ctx context.Context, provider *oidc.Provider, idToken 
 	return signed, nil
 }
 
+// refusesToken matches the library's error for an access token that is not for UserInfo, as some providers' never are.
+var refusesToken = regexp.MustCompile(`^40[013] `)
+
+// errNoInfo comes with an ID token's claims, if UserInfo gave an answer that says nothing of the person.
+var errNoInfo = errors.New("the provider's UserInfo does not work")
+
 // identify returns the claims of an ID token. The provider is asked for any that it lacks, and for all if there is none.
 func (p *Provider) identify(ctx context.Context, idToken, accessToken string) (claims, error) {
 	provider, err := p.discover(ctx)
@@ -98,8 +105,10 @@ func (p *Provider) identify(ctx context.Context, idToken, accessToken string) (c
 		err = info.Claims(&all)
 	}
 	switch {
-	case err != nil && idToken != "" && !errors.Is(err, errOutage): // Some providers' access tokens are not for their UserInfo.
+	case err != nil && idToken != "" && refusesToken.MatchString(err.Error()):
 		return signed, nil
+	case err != nil && idToken != "" && !errors.Is(err, errOutage):
+		return signed, fmt.Errorf("%w: %w", errNoInfo, err)
 	case err != nil:
 		return nil, err
 	case info.Subject == "" || idToken != "" && info.Subject != signed["sub"]:
@@ -128,6 +137,8 @@ func (p *Provider) refresh(ctx context.Context, refreshToken string) (_ claims, 
 	said, err := p.identify(ctx, idToken, issued.AccessToken)
 	if err == nil && idToken == "" && p.settings.lacksGroups(said) {
 		err = errNoWord
+	} else if errors.Is(err, errNoInfo) && !p.settings.lacksGroups(said) {
+		err = nil
 	}
 	return said, issued.RefreshToken, err
 }

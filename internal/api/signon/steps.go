@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -60,6 +61,9 @@ func (p *Provider) vouch(step *journalpb.LoginStep, said claims) error {
 		return err
 	} else if !p.settings.entitle(step, said) {
 		return fmt.Errorf("%w: %s is in no group that may use this cluster, by the claim %q; ask an operator", ErrRefused, token.User, p.settings.groupsClaim())
+	} else if _, isProject := p.settings.Projects[token.User]; isProject && !slices.Contains(step.Person.Projects, token.User) {
+		// Everyone may charge the project of their own name, which may have been added since they got it.
+		return fmt.Errorf("%w: the name %q is reserved for a project; ask an operator", ErrRefused, token.User)
 	}
 	token.Expires, token.Login.RenewAt, token.Login.Confirmed = now.Add(p.lifetime).UnixNano(), now.Add(p.lifetime/2).UnixNano(), now.UnixNano()
 	return nil
@@ -71,7 +75,7 @@ type Names func(context.Context, *journalpb.Person) (string, error)
 // LogIn returns the first step of a login. The request must have an ID token and a whole hash.
 func (p *Provider) LogIn(ctx context.Context, req *reprisev1.LogInRequest, names Names) (*journalpb.LoginStep, error) {
 	said, err := p.identify(oidc.ClientContext(ctx, p.http), req.IdToken, req.AccessToken)
-	if err != nil {
+	if err != nil && !errors.Is(err, errNoInfo) {
 		return nil, err
 	}
 	subject, _ := said["sub"].(string)

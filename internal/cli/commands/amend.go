@@ -111,13 +111,14 @@ func newUnshareCommand() *cobra.Command {
 		Example: "  reprise unshare 7 grace project:chem",
 		Args:    cobra.MinimumNArgs(2),
 	}, func(ctx context.Context, r remote, request *reprisev1.AmendJobRequest, names []string) error {
+		// The look is only for the note, and the amendment reports any error that matters. Members may have names of their own.
 		job, err := r.api.Job(ctx, request.Job)
 		for _, name := range names {
-			if err == nil && !slices.Contains(slices.Concat(job.Spec.GetSharedWith(), job.Spec.GetReadableBy()), name) {
+			if err == nil && job.Members == nil && !slices.Contains(slices.Concat(job.Spec.GetSharedWith(), job.Spec.GetReadableBy()), name) {
 				r.note("Job %d was not shared under the name %q.", job.Id, name)
 			}
 		}
 		request.Unshare = names
-		return err
+		return nil
 	})
 }

@@ -66,6 +66,14 @@ func covering(member *reprisev1.Job, cover *journalpb.Cover, like *journalpb.Ame
 	}
 }
 
+// CoverHash tells the amendment that took a revision from its rivals, which may leave the parent just the same. It is 0 if it covers nothing.
+func CoverHash(a *journalpb.Amendment) uint64 {
+	if a.Cover.GetChange() == nil {
+		return 0
+	}
+	return model.Checksum(model.Marshal(a.Cover.Change))
+}
+
 // amendWithMembers changes all or none. parent is nil if the grid has forgotten it.
 func (g *Grid) amendWithMembers(parent *job, a *journalpb.Amendment) reprisev1.Reason {
 	cover := &journalpb.Cover{Revision: a.Revision, Change: a.Cover.Change, Horizon: g.horizonEpoch()}
@@ -90,6 +98,8 @@ func (g *Grid) amendWithMembers(parent *job, a *journalpb.Amendment) reprisev1.R
 	for _, c := range changes {
 		if g.setSpec(c.job, c.spec, c.revision); c.job != parent {
 			c.job.info.ParentRevision = a.Revision
+		} else {
+			parent.info.CoverHash = CoverHash(a)
 		}
 	}
 	for _, j := range older {

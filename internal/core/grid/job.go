@@ -199,7 +199,7 @@ func (j *job) snapshot() *reprisev1.Job {
 		ProgramHash: i.ProgramHash, StartEpoch: i.StartEpoch, EndEpoch: i.EndEpoch, SubmittedAt: i.SubmittedAt, EndedAt: i.EndedAt,
 		Lanes: i.Lanes, RequestId: i.RequestId, Faults: slices.Clip(i.Faults), ArgsOmitted: i.ArgsOmitted, Mismatch: i.Mismatch,
 		AskedProject: i.AskedProject, Services: i.Services, SubmittedBy: i.SubmittedBy, CancelledBy: i.CancelledBy, UnusedOutcomes: i.UnusedOutcomes,
-		Revision: i.Revision, AskedHash: i.AskedHash, Devices: slices.Clip(i.Devices), DevicesOmitted: i.DevicesOmitted,
+		Revision: i.Revision, AskedHash: i.AskedHash, CoverHash: i.CoverHash, Devices: slices.Clip(i.Devices), DevicesOmitted: i.DevicesOmitted,
 		Unstarted: i.Unstarted, Parent: i.Parent, Index: i.Index, ReleasedBy: i.ReleasedBy, FilesOf: i.FilesOf, Members: i.Members,
 		ParentRevision: i.ParentRevision,
 	}

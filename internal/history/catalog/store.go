@@ -193,6 +193,7 @@ func (s *store) amend(a *journalpb.Amendment) {
 	job := (*reprisev1.Job)(short)
 	if spec := grid.Amended(job, a); spec != nil {
 		job.AskedHash, job.Spec, job.Revision = grid.AskedHash(job), spec, a.Revision
+		job.CoverHash = grid.CoverHash(a)
 		s.put(short)
 	}
 }

@@ -23,7 +23,7 @@ type Isolation struct {
 // system is what programs need in order to start.
 var system = []string{
 	"/usr", "/bin", "/sbin", "/lib", "/lib64", "/sys/devices/system/cpu",
-	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/fonts", "/etc/passwd", "/etc/group",
+	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/fonts", "/etc/passwd", "/etc/group", "/etc/hosts",
 }
 
 // prepareSandbox returns ErrNoSandbox unless this machine can confine a script, with those further options.
@@ -70,9 +70,10 @@ func (i *Isolation) prefix(p *Python, s *Script, sockets string) []string {
 
 // view begins a command of bubblewrap under which a script sees only the system's programs, its Python and those mounts.
 func (i *Isolation) view(p *Python, own [][]string) []string {
-	var mounts [][]string
 	closed := []string{"--remount-ro", "/proc", "--remount-ro", "/dev", "--remount-ro", "/"}
-	for _, shown := range slices.Concat(system, i.Shown, []string{p.library}) {
+	folders := slices.Concat(system, i.Shown, []string{p.library})
+	mounts := linksTo(p.executable, folders)
+	for _, shown := range folders {
 		mounts = append(mounts, []string{"--ro-bind-try", shown, shown})
 		for _, hidden := range i.Hidden {
 			found, missing := os.Stat(hidden)
@@ -90,6 +91,28 @@ func (i *Isolation) view(p *Python, own [][]string) []string {
 	mounts = append(mounts, own...)
 	slices.SortStableFunc(mounts, func(a, b []string) int { return cmp.Compare(len(a[len(a)-1]), len(b[len(b)-1])) })
 	return slices.Concat([]string{"bwrap"}, apart, slices.Concat(mounts...), closed)
+}
+
+// linksTo shows each step from a name to the program that it stands for, unless one of the folders has it.
+func linksTo(name string, folders []string) (mounts [][]string) {
+	const mostLinks = 40
+	for range mostLinks {
+		isShown := slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(name, folder+"/") })
+		target, notLink := os.Readlink(name)
+		switch {
+		case notLink != nil && isShown:
+			return mounts
+		case notLink != nil:
+			return append(mounts, []string{"--ro-bind", name, name})
+		case !isShown:
+			mounts = append(mounts, []string{"--symlink", target, name})
+		}
+		if !filepath.IsAbs(target) {
+			target = filepath.Join(filepath.Dir(name), target)
+		}
+		name = target
+	}
+	return mounts
 }
 
 func resolved(path string) string {

@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"errors"
-	"path/filepath"
 )
 
 // ErrNoSandbox marks a machine on which a script cannot be confined.
@@ -23,9 +22,6 @@ func (p *Python) sandbox(ctx context.Context, s *Script, scratch string) (prefix
 		return nil, nil, err
 	}
 	i := &Isolation{Shown: installed.Folders, Hidden: s.Secrets}
-	if folder := filepath.Dir(s.Path); folder != s.Dir {
-		i.Shown = append(i.Shown, folder)
-	}
 	var mounts [][]string
 	for _, folder := range temporary {
 		mounts = append(mounts, []string{"--tmpfs", folder})

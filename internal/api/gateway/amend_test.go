@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+)
+
+func TestRivalChangesThatLeaveAnArrayAsItIsAllReachItsMembers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	api := c.client(c.token, c.endpoints[0])
+	request := &reprisev1.SubmitRequest{Source: "def main(args): return 1", ItemsJson: "[{}]", Spec: &reprisev1.JobSpec{Array: &reprisev1.Array{}}}
+	array := must(api.Wait(t.Context(), must(api.Submit(t.Context(), request)).Id)).Id
+	member, names := array+1, []string{"bob", "carl", "dee"}
+	for range 10 {
+		must(api.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: member, SharedWith: names}))
+		var rivals sync.WaitGroup
+		for name := range slices.Chunk(names, 1) {
+			rivals.Go(func() {
+				if _, err := api.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: array, Unshare: name}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		rivals.Wait()
+		if left := must(api.Job(t.Context(), member)).Spec.SharedWith; len(left) > 0 {
+			t.Fatalf("the member is still shared with %v", left)
+		}
+	}
+}

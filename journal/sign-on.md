@@ -33,7 +33,7 @@ old file and the journal can read the refresh tokens of that login. `logout` doe
 - **Clocks.** Gateways judge expiry by their own clocks, as for certificates, since logical time stands still without a majority.
 - **Names.** Many providers let people change `preferred_username`. So the grid gives each issuer and subject one name, their first. `operator` and the names in `projects` are reserved, and `email` counts only if it is verified. A name that has had tokens, owns jobs or has a quota with other members goes only to one who shows a valid token of that name. Revoking frees no name unless the operator asks, since the name's jobs pass with it.
 - **Projects** belong to the person, and not to a token, so a job keeps its payer after its owner's token has gone. They change at the next login or renewal.
-- **Schedules** outlive tokens, as a nightly calibration must outlast a holiday. `token revoke --user` ends them. A provider's refusal does not, since it also refuses when its own session is over.
+- **Schedules** outlive tokens, as a nightly calibration must outlast a holiday. `token revoke --user` ends them. A provider's refusal only pauses them until the next login, since it also refuses when its own session is over. Such a refusal changes nothing while a later login is valid.
 - **Renewals are not pushed** to gateways, since news of tokens holds up every request until the table is read again. Busy gateways read it each second.
 - **Maintainers** have a list of paths, so a new method is closed to them. They make no token, act for nobody, free no name and add no member to a project, since each of those leads to a job. They see bookings and usage, and cancel jobs. Whoever can read a node's disk or `ca.key` needs no token.
 
@@ -68,6 +68,6 @@ No commercial provider has been tried.
 | 13 commands that read a job, as an operator | Each was logged. |
 | `acts` over 4,500 epochs with 10,000 jobs | 0.12 s, on two shared cores |
 
-Names that differ by case are different people. A name that is only in a share or a quota goes to the first newcomer with it. Someone who leaves a group, and then uses only a plain token, keeps their last login's projects until `token revoke --user`.
+Names that differ by case are different people. A name that is only in a share or a quota goes to the first newcomer with it. Someone who leaves a group, and then uses only a plain token, still charges their last login's project by default, until `token revoke --user`.
 
 Sign-on had weakened no test. Two now free a name by asking for that.

@@ -46,6 +46,7 @@ func (c Caller) Viewer() string {
 type (
 	callerKey struct{}
 	authorKey struct{}
+	plainKey  struct{}
 )
 
 func withCaller(ctx context.Context, caller Caller, author *reprisev1.Author) context.Context {
@@ -79,6 +80,9 @@ func (c Caller) author(tokenID string) *reprisev1.Author {
 // CallerOf returns the caller of a request that passed Tokens.Authenticate. It
 // panics on any other, so that a handler mounted in the open fails closed.
 func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
+
+// HasPlainToken reports whether the caller acts for themselves, with a token that is neither a login's nor a job's.
+func HasPlainToken(ctx context.Context) bool { return ctx.Value(plainKey{}) != nil }
 
 // SeeingAll is for what a node looks up to answer a request, and does not show to its caller.
 func SeeingAll(ctx context.Context) context.Context {

@@ -73,6 +73,8 @@ func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, fo
 	}
 	if caller != g.caller {
 		author.ActingFor = caller.User
+	} else if g.plain {
+		ctx = context.WithValue(ctx, plainKey{}, true)
 	}
 	ctx, cancel := context.WithCancelCause(withCaller(ctx, caller, author))
 	stop, stopWatching := context.AfterFunc(g.valid, func() { cancel(context.Cause(g.valid)) }), func() bool { return false }

@@ -80,6 +80,7 @@ type grant struct {
 	token  atomic.Pointer[journalpb.Token]
 	id     string
 	caller Caller
+	plain  bool
 	valid  context.Context
 	end    context.CancelCauseFunc
 
@@ -134,10 +135,11 @@ func (t *Tokens) Revoked(ctx context.Context, token *journalpb.Token) {
 	t.mu.Lock()
 	memory := t.memory
 	t.mu.Unlock()
+	if memory != nil && (!token.Operator || token.WithUser) {
+		memory.Post(token)
+	}
 	if token.Operator {
 		t.Spread(ctx)
-	} else if memory != nil {
-		memory.Post(token)
 	}
 }
 
@@ -218,7 +220,7 @@ func (t *Tokens) keep(changed bool) {
 }
 
 func newGrant(token *journalpb.Token) *grant {
-	g := &grant{id: token.Id, caller: holderOf(token), renewals: rate.NewLimiter(rate.Every(refreshGap), 1)}
+	g := &grant{id: token.Id, caller: holderOf(token), plain: token.Login == nil, renewals: rate.NewLimiter(rate.Every(refreshGap), 1)}
 	if g.valid, g.end = context.WithCancelCause(context.Background()); token.Revoked {
 		g.end(ErrRevoked)
 	}

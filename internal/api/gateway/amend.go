@@ -52,6 +52,11 @@ func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.Ame
 }
 
 func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
+	if len(req.SharedWith)+len(req.ReadableBy) > 0 {
+		if err := g.logins.refuseInGrace(ctx, "share jobs"); err != nil {
+			return nil, err
+		}
+	}
 	amended, err := g.amendOne(ctx, req, 0)
 	if err == nil && !amended.Stale {
 		err = g.amendStudy(ctx, amended.Job, req, map[uint64]bool{})
@@ -100,7 +105,7 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 		} else if undone, err := g.undone(ctx, later, req); undone || err != nil {
 			return &reprisev1.AmendJobResponse{Job: job, Stale: true}, err
 		}
-		err = firstInvalid(checkAmendment(next))
+		err = firstInvalid(checkAmendment(next, job.Spec))
 		if err = cmp.Or(err, g.door.spend(caller, controls, costOf(next), proto.Size(next))); err == nil {
 			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}})
 		}
@@ -125,8 +130,10 @@ func costOf(next *journalpb.Amendment) int {
 	return 0
 }
 
-func checkAmendment(next *journalpb.Amendment) error {
-	return cmp.Or(checkTags(next.Tags), atMost("the number of names to share with", max(len(next.SharedWith), len(next.ReadableBy)), maxNames))
+// checkAmendment lets a member keep the tags beyond the limit that it has from its parent.
+func checkAmendment(next *journalpb.Amendment, old *reprisev1.JobSpec) error {
+	return cmp.Or(atMost("the number of tags", len(next.Tags), max(maxTags, len(old.GetTags()))),
+		atMost("the number of names to share with", max(len(next.SharedWith), len(next.ReadableBy)), maxNames))
 }
 
 // amendmentOf returns a job's next revision, which covers any members that it has.

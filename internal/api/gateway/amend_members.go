@@ -59,7 +59,7 @@ func (g *Gateway) passOverMembers(ctx context.Context, parent *reprisev1.Job, re
 			}
 			if changesNothing(next, job) {
 				continue
-			} else if err := checkAmendment(next); err != nil {
+			} else if err := checkAmendment(next, job.Spec); err != nil {
 				return false, invalid("job %d, a member: %v", job.Id, err)
 			}
 			amendments, bytes = append(amendments, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}}), bytes+proto.Size(next)

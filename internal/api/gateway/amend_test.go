@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -29,5 +30,22 @@ func TestRivalChangesThatLeaveAnArrayAsItIsAllReachItsMembers(t *testing.T) {
 		if left := must(api.Job(t.Context(), member)).Spec.SharedWith; len(left) > 0 {
 			t.Fatalf("the member is still shared with %v", left)
 		}
+	}
+}
+
+func TestAMemberWithItsArraysTagsBesideItsOwnCanBeUnshared(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	request := &reprisev1.SubmitRequest{Source: "def main(args): return 1", ItemsJson: "[{}]", Spec: &reprisev1.JobSpec{Array: &reprisev1.Array{}}}
+	array := must(c.operator.Wait(t.Context(), must(c.operator.Submit(t.Context(), request)).Id)).Id
+	for _, job := range []uint64{array + 1, array} {
+		change := &reprisev1.AmendJobRequest{Job: job, SharedWith: []string{"bob"}, Tags: map[string]string{}}
+		for n := range maxTags {
+			change.Tags[fmt.Sprint(job, "-", n)] = ""
+		}
+		must(c.operator.Amend(t.Context(), change))
+	}
+	if left := must(c.operator.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: array + 1, Unshare: []string{"bob"}})).Spec.SharedWith; len(left) > 0 {
+		t.Errorf("it is still shared with %v", left)
 	}
 }

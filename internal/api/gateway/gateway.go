@@ -211,11 +211,12 @@ func (g *Gateway) Close() error {
 }
 
 func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
-	query.Viewer = access.CallerOf(ctx).Viewer()
+	asker := memberOf(ctx)
+	query.Viewer, query.PlainToken = asker.viewer, asker.plain
 	asked := time.Now()
 	answer, err := g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
 	if err == nil {
-		g.memberships.Add(query.Viewer, membership{answer.Projects, asked})
+		g.memberships.Add(asker, membership{answer.Projects, asked})
 		markExpired(answer.Jobs, answer.HorizonEpoch)
 	}
 	return answer, err

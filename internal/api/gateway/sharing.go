@@ -79,16 +79,26 @@ type membership struct {
 	asked    time.Time
 }
 
-type memberships = lru.Cache[string, membership]
+// member is what the grid's answer about projects depends on.
+type member struct {
+	viewer string
+	plain  bool
+}
+
+func memberOf(ctx context.Context) member {
+	return member{access.CallerOf(ctx).Viewer(), access.HasPlainToken(ctx)}
+}
+
+type memberships = lru.Cache[member, membership]
 
 func newMemberships() *memberships {
-	known, _ := lru.New[string, membership](1 << 14) // The size is positive.
+	known, _ := lru.New[member, membership](1 << 14) // The size is positive.
 	return known
 }
 
 // projects returns those of the caller.
 func (g *Gateway) projects(ctx context.Context) ([]string, error) {
-	if known, _ := g.memberships.Get(access.CallerOf(ctx).Viewer()); time.Since(known.asked) < sharingLease {
+	if known, _ := g.memberships.Get(memberOf(ctx)); time.Since(known.asked) < sharingLease {
 		return known.projects, nil
 	}
 	answer, err := g.query(ctx, &journalpb.Query{})

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -119,14 +120,31 @@ func (l logins) begin(ctx context.Context, step *journalpb.LoginStep, named *jou
 
 // refuseInGrace precedes an act that gives access, which would outlast the grace of one whom the provider may have removed.
 func (l logins) refuseInGrace(ctx context.Context, act string) error {
-	if l.provider == nil {
+	id := access.AuthorOf(ctx).TokenId
+	if l.provider == nil || access.HasPlainToken(ctx) || id == "" {
 		return nil
 	}
-	held, err := l.g.heldToken(ctx, access.AuthorOf(ctx).TokenId)
+	held, err := l.g.heldToken(ctx, id)
 	if l.provider.InGrace(held) {
 		return refuse(connect.CodePermissionDenied, "the identity provider was down at this login's last renewal, so it may not %s; run `reprise login`, or use a plain token", act)
 	}
 	return err
+}
+
+// checkSubmission refuses what only a login that the provider still vouches for may do.
+func (l logins) checkSubmission(ctx context.Context, spec *reprisev1.JobSpec) error {
+	caller := access.CallerOf(ctx)
+	if l.provider != nil && access.HasPlainToken(ctx) && !caller.Operator && spec.Project != "" && spec.Project != caller.User {
+		if present, err := l.g.query(ctx, new(journalpb.Query)); err != nil {
+			return err
+		} else if !slices.Contains(present.Projects, spec.Project) {
+			return refuse(connect.CodePermissionDenied, "%s is no member of project %s by its quota or by a valid login; run `reprise login`, or ask an operator", caller.User, spec.Project)
+		}
+	}
+	if spec.Schedule != nil {
+		return l.refuseInGrace(ctx, "make schedules")
+	}
+	return nil
 }
 
 func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutRequest]) (*connect.Response[reprisev1.LogOutResponse], error) {
@@ -137,7 +155,7 @@ func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutR
 		return nil, refuse(connect.CodeFailedPrecondition, "the token is not a login's; an operator can end it with `reprise token revoke %s`", held.Id)
 	}
 	if ctx = context.WithoutCancel(ctx); !held.Revoked {
-		err = l.g.revoke(access.AsHolder(ctx, held), held)
+		err = l.g.revoke(access.AsHolder(ctx, held), held, false)
 	} else {
 		l.g.tokens.Revoked(ctx, held) // The attempt that revoked it may not have come this far.
 	}

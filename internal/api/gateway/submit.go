@@ -72,6 +72,9 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	}
 	job, err := g.earlierJob(ctx, submit, newSince)
 	if job == nil && err == nil {
+		err = g.logins.checkSubmission(ctx, req.Spec)
+	}
+	if job == nil && err == nil {
 		job, err = g.admitOnce(ctx, submit, p)
 	} else if job.GetResultOmitted() {
 		job, err = unlessLost(g.job(ctx, job.Id))

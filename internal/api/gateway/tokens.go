@@ -95,12 +95,22 @@ func revocation(token *journalpb.Token) []*journalpb.Control {
 	return []*journalpb.Control{grant(token), {Kind: &journalpb.Control_RevokeToken{RevokeToken: token.Id}}}
 }
 
+func forgetUser(name string) *journalpb.Control {
+	return &journalpb.Control{Kind: &journalpb.Control_ForgetUser{ForgetUser: name}}
+}
+
 // RevokeAgain saves the revocations of these tokens that the grid lacks.
 func (g *Gateway) RevokeAgain(ctx context.Context, tokens []*journalpb.Token) error {
 	for _, token := range tokens {
 		held, err := g.heldToken(ctx, token.Id)
 		if err == nil && !held.GetRevoked() {
-			err = g.controlAsNode(ctx, revocation(token)...)
+			controls := revocation(token)
+			if token.WithUser { // It comes first, since a revocation that is saved is not repeated.
+				plain := proto.CloneOf(token)
+				plain.WithUser = false
+				controls = append([]*journalpb.Control{forgetUser(token.User)}, revocation(plain)...)
+			}
+			err = g.controlAsNode(ctx, controls...)
 		}
 		if err != nil {
 			return err
@@ -201,12 +211,12 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 	// Operators may revoke the very token that they are using, and should still hear that it worked.
 	ctx = context.WithoutCancel(ctx)
 	for _, token := range ending {
-		if err := g.revoke(ctx, token); err != nil {
+		if err := g.revoke(ctx, token, user != ""); err != nil {
 			return nil, err
 		}
 	}
 	if user != "" {
-		controls := []*journalpb.Control{{Kind: &journalpb.Control_ForgetUser{ForgetUser: user}}}
+		controls := []*journalpb.Control{forgetUser(user)}
 		if r.Msg.FreeName {
 			controls = append(controls, &journalpb.Control{Kind: &journalpb.Control_FreeName{FreeName: user}})
 		}
@@ -217,14 +227,16 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 	return respond(&reprisev1.RevokeTokenResponse{}, err)
 }
 
-func (g *Gateway) revoke(ctx context.Context, token *journalpb.Token) error {
+func (g *Gateway) revoke(ctx context.Context, token *journalpb.Token, withUser bool) error {
 	controls := revocation(token)
 	if token.Id != g.tokens.Bootstrap().GetId() {
 		controls = controls[1:] // The grant would be listed as an act.
 	}
 	err := g.control(ctx, controls...)
 	if g.tokens.Changed(); err == nil {
-		g.tokens.Revoked(ctx, token)
+		notice := proto.CloneOf(token)
+		notice.WithUser = withUser
+		g.tokens.Revoked(ctx, notice)
 	}
 	return err
 }

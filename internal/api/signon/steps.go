@@ -123,7 +123,7 @@ func (t *Turn) HasCome(login *journalpb.Login) bool {
 	return time.Since(t.seen) >= claimLasts
 }
 
-// Renew returns the step that follows a claim, also with an error. A refusal ends the token now.
+// Renew returns the step that follows a claim, also with an error. A refusal ends the token now, and is noted of its person.
 // In an outage the token goes on as it is, until its grace is over. After any other error it keeps its expiry, and can still be renewed.
 func (p *Provider) Renew(ctx context.Context, claimed *journalpb.Token, key string) (*journalpb.LoginStep, error) {
 	ctx, cancel := context.WithTimeout(oidc.ClientContext(ctx, p.http), Patience)
@@ -138,6 +138,8 @@ func (p *Provider) Renew(ctx context.Context, claimed *journalpb.Token, key stri
 	switch last := token.Login.Confirmed + int64(p.lifetime+p.grace); {
 	case errors.Is(err, ErrRefused):
 		token.Expires, refreshToken = min(token.Expires, now), ""
+		step.Person = &journalpb.Person{User: token.User, Issuer: p.settings.Issuer, Subject: token.Login.Subject, Refused: true}
+		step.OnlySession = said == nil
 	case errors.Is(err, errOutage) && now < last:
 		token.Expires, token.Login.RenewAt = min(now+int64(p.lifetime), last), min(now+int64(p.lifetime/2), last)
 	case err != nil && now < token.Expires:

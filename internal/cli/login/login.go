@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -105,7 +106,11 @@ func (o Options) inBrowser(ctx context.Context, config *oauth2.Config) (*oauth2.
 	})}
 	go func() { _ = server.Serve(listener) }() // It ends when it is closed.
 	defer server.Close()
-	link := config.AuthCodeURL(state, oauth2.S256ChallengeOption(verifier))
+	options := []oauth2.AuthCodeOption{oauth2.S256ChallengeOption(verifier)}
+	if slices.Contains(config.Scopes, oidc.ScopeOfflineAccess) { // Otherwise a provider may ignore that scope: OpenID Connect Core, section 11.
+		options = append(options, oauth2.SetAuthURLParam("prompt", "consent"))
+	}
+	link := config.AuthCodeURL(state, options...)
 	o.Tell("In a browser on this machine, open %s", link)
 	go o.Open(link)
 	select {

@@ -46,6 +46,13 @@ func (b *Table) hasTokens(name string) bool {
 	return slices.ContainsFunc(b.All(), func(t *journalpb.Token) bool { return t.User == name && t.Joins == "" })
 }
 
+// HasLogin reports whether a person has a valid login for which the provider has vouched after some time.
+func (b *Table) HasLogin(name string, after, now int64) bool {
+	return slices.ContainsFunc(b.All(), func(t *journalpb.Token) bool {
+		return t.User == name && t.Login.GetConfirmed() > after && !t.Revoked && !Expired(t, now)
+	})
+}
+
 // MayAddName is MayName under semantics 4, where a person could have many names, and a new issuer gave them all out anew.
 func (b *Table) MayAddName(p *journalpb.Person, holds bool) bool {
 	switch known, _ := b.People.Get(p.User); {
@@ -68,11 +75,11 @@ func (b *Table) keepName(t *journalpb.Token) {
 // Free gives a name to the next login with it.
 func (b *Table) Free(name string) { b.People.Set(name, &journalpb.Person{User: name, Free: true}) }
 
-// DropProjects takes a person out of those of their logins.
+// DropProjects takes a person out of those of their logins, and forgets any refusal.
 func (b *Table) DropProjects(name string) {
 	if p, known := b.People.Get(name); known {
 		p = proto.CloneOf(p)
-		p.Projects = nil
+		p.Projects, p.Refused = nil, false
 		b.People.Set(name, p)
 	}
 }

@@ -42,8 +42,24 @@ func Visible(job *reprisev1.Job, viewer string, projects ...string) bool {
 	return viewer == "" || job.GetOwner() == viewer || Named(spec.GetSharedWith(), viewer, projects) || Named(spec.GetReadableBy(), viewer, projects)
 }
 
-func (g *Grid) visible(j *job, viewer string) bool {
-	return Visible(j.info, viewer, g.projectsOf(viewer)...)
+// viewer is one who asks, with the projects that count for them. An operator has no name.
+type viewer struct {
+	name     string
+	projects []string
+}
+
+func (v viewer) sees(j *job) bool { return Visible(j.info, v.name, v.projects...) }
+
+// viewerOf leaves out the projects of a person's logins if nothing vouches for those now.
+func (g *Grid) viewerOf(q *journalpb.Query) viewer {
+	v := viewer{q.GetViewer(), g.projectsOf(q.GetViewer())}
+	if person, _ := g.tokens.People.Get(v.name); q.GetPlainToken() && len(person.GetProjects()) > 0 && !g.tokens.HasLogin(v.name, 0, int64(g.now())) {
+		v.projects = slices.DeleteFunc(slices.Clone(v.projects), func(name string) bool {
+			project, _ := g.projects.Get(name)
+			return !slices.Contains(project.GetQuota().GetMembers(), v.name)
+		})
+	}
+	return v
 }
 
 // RedactFault returns a fault with only the jobs that a viewer may see, or nil

@@ -152,14 +152,14 @@ func timeOf(t *timestamppb.Timestamp, absent model.Time) model.Time {
 }
 
 // listReservations lists by device and then by start. Others' windows show as taken, but not by whom.
-func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequest) (list []*reprisev1.Reservation) {
+func (g *Grid) listReservations(v viewer, q *reprisev1.ListReservationsRequest) (list []*reprisev1.Reservation) {
 	devices := g.offeredDevices()
 	if q.GetDevice() != "" {
 		devices = g.devicesOf(q.GetDevice())
 	}
 	limit, asked := ListLimit(q.GetLimit()), spans.Span{Start: timeOf(q.GetFrom(), 0), End: timeOf(q.GetUntil(), never)}
 	ofJob := map[*device][]*reservation{}
-	if j := g.job(model.JobID(q.GetJob())); j != nil && g.visible(j, viewer) {
+	if j := g.job(model.JobID(q.GetJob())); j != nil && v.sees(j) {
 		for _, r := range j.reservations() {
 			if r.Overlaps(asked) {
 				ofJob[r.device] = append(ofJob[r.device], r)
@@ -175,7 +175,7 @@ func (g *Grid) listReservations(viewer string, q *reprisev1.ListReservationsRequ
 		slices.SortStableFunc(reservations, func(a, b *reservation) int { return cmp.Compare(a.Start, b.Start) })
 		for _, r := range reservations[:min(len(reservations), room)] {
 			entry := d.entry(r.Span, statusNames[r.status])
-			if entry.Borrowed = r.borrowed; g.visible(r.part.job, viewer) {
+			if entry.Borrowed = r.borrowed; v.sees(r.part.job) {
 				entry.Job, entry.Part, entry.Id = r.part.job.info.Id, uint32(r.part.cell.Part()), r.id
 			}
 			list = append(list, entry)

@@ -56,7 +56,7 @@ func unreadable(id uint64) *refusal {
 // mayTake reports whether a plan's owner may read a job now.
 func (g *Grid) mayTake(p *plan, from *job) bool {
 	author := p.job.info.SubmittedBy
-	return author.GetOperator() && author.ActingFor == "" || g.visible(from, p.job.info.Owner)
+	return author.GetOperator() && author.ActingFor == "" || Visible(from.info, p.job.info.Owner, g.projectsOf(p.job.info.Owner)...)
 }
 
 // follow counts a new plan against each array that it waits for.

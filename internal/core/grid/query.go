@@ -25,27 +25,27 @@ func newestBefore(id uint64) uint64 { return id - 1 }
 // nothing. The caller may keep the answer, and must not change it.
 func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 	answer := &journalpb.Answer{Epoch: uint64(g.Epoch()), LastJob: uint64(g.lastJob), HorizonEpoch: g.horizonEpoch()}
-	viewer := q.GetViewer()
-	answer.Projects = g.projectsOf(viewer)
+	v := g.viewerOf(q)
+	answer.Projects = v.projects
 	switch kind := q.GetKind().(type) {
 	case *journalpb.Query_Job:
-		if j := g.job(model.JobID(kind.Job)); j != nil && g.visible(j, viewer) {
+		if j := g.job(model.JobID(kind.Job)); j != nil && v.sees(j) {
 			answer.Jobs = append(answer.Jobs, g.describe(j))
 		}
 	case *journalpb.Query_RequestId:
-		answer.Jobs = g.findRequest(viewer, kind.RequestId)
+		answer.Jobs = g.findRequest(v.name, kind.RequestId)
 	case *journalpb.Query_Jobs:
-		answer.Jobs = g.listJobs(viewer, kind.Jobs)
+		answer.Jobs = g.listJobs(v, kind.Jobs)
 	case *journalpb.Query_Devices:
 		answer.Devices = g.listDevices()
 	case *journalpb.Query_Reservations:
-		answer.Reservations = g.listReservations(viewer, kind.Reservations)
+		answer.Reservations = g.listReservations(v, kind.Reservations)
 	case *journalpb.Query_Faults:
-		answer.Faults = g.listFaults(viewer, kind.Faults)
+		answer.Faults = g.listFaults(v, kind.Faults)
 	case *journalpb.Query_Horizon:
 		answer.Horizon = g.horizon
 	case *journalpb.Query_Tokens:
-		if viewer == "" {
+		if v.name == "" {
 			g.tokens.Answer(q, answer)
 		}
 	case *journalpb.Query_AgentOf:
@@ -62,14 +62,14 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 	case *journalpb.Query_Standing:
 		answer.Standing = g.versions.Standing(kind.Standing.GetTarget(), kind.Standing.GetName())
 	case *journalpb.Query_Usage:
-		answer.Usage = g.listUsage(viewer)
+		answer.Usage = g.listUsage(v)
 	case *journalpb.Query_Shares:
-		answer.Shares, answer.Allotments = g.listShares(viewer)
+		answer.Shares, answer.Allotments = g.listShares(v.name)
 	case *journalpb.Query_PlacementsOf:
 		answer.Placements = g.pool.Placements(kind.PlacementsOf)
 	case *journalpb.Query_WaitingAmong:
 		for _, id := range kind.WaitingAmong.GetJobs() {
-			if j := g.job(model.JobID(id)); j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING && g.visible(j, viewer) {
+			if j := g.job(model.JobID(id)); j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING && v.sees(j) {
 				info := &reprisev1.Job{Id: id}
 				if g.describeWait(j, info); info.WaitingFor != "" {
 					answer.Jobs = append(answer.Jobs, info)
@@ -78,13 +78,13 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		}
 	case *journalpb.Query_OwnersOf:
 		for _, id := range kind.OwnersOf.GetJobs() {
-			if j := g.job(model.JobID(id)); j != nil && g.visible(j, viewer) {
+			if j := g.job(model.JobID(id)); j != nil && v.sees(j) {
 				answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: id, Owner: j.info.Owner})
 			}
 		}
 	case *journalpb.Query_Cancelling:
 		g.jobs.Descend(g.lastJob, func(_ model.JobID, j *job) bool {
-			answer.Cancelling = j.info.State == reprisev1.JobState_JOB_STATE_CANCELLING && g.visible(j, viewer)
+			answer.Cancelling = j.info.State == reprisev1.JobState_JOB_STATE_CANCELLING && v.sees(j)
 			return !answer.Cancelling
 		})
 	case *journalpb.Query_EndedAmong:
@@ -109,10 +109,10 @@ func (g *Grid) findRequest(owner, requestID string) []*reprisev1.Job {
 }
 
 // listJobs serves watchers who have missed changes, and replay. The API's lists come from the catalog.
-func (g *Grid) listJobs(viewer string, q *reprisev1.ListJobsRequest) []*reprisev1.Job {
+func (g *Grid) listJobs(v viewer, q *reprisev1.ListJobsRequest) []*reprisev1.Job {
 	var page Page[*reprisev1.Job]
 	g.jobs.Descend(model.JobID(newestBefore(q.GetBefore())), func(_ model.JobID, j *job) bool {
-		wanted := g.visible(j, viewer) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.open() || !q.GetLiveOnly())
+		wanted := v.sees(j) && (q.GetOwner() == "" || q.GetOwner() == j.info.Owner) && (j.open() || !q.GetLiveOnly())
 		return !wanted || page.Add(g.describe(j), q.GetLimit())
 	})
 	return page.Items
@@ -126,10 +126,10 @@ func (g *Grid) describe(j *job) *reprisev1.Job {
 	return info
 }
 
-func (g *Grid) listFaults(viewer string, q *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {
+func (g *Grid) listFaults(v viewer, q *reprisev1.ListFaultsRequest) (faults []*reprisev1.Fault) {
 	visible := func(id uint64) bool {
 		j := g.job(model.JobID(id))
-		return viewer == "" || j != nil && g.visible(j, viewer)
+		return v.name == "" || j != nil && v.sees(j)
 	}
 	if q.GetJob() != 0 && !visible(q.GetJob()) {
 		return nil
@@ -141,7 +141,7 @@ func (g *Grid) listFaults(viewer string, q *reprisev1.ListFaultsRequest) (faults
 		if q.GetJob() != 0 && !f.scope[q.GetJob()] {
 			return true
 		}
-		if viewer == "" {
+		if v.name == "" {
 			faults = append(faults, f.snapshot())
 		} else if shown := RedactFault(f.snapshot(), visible); shown != nil {
 			faults = append(faults, shown)
@@ -151,9 +151,9 @@ func (g *Grid) listFaults(viewer string, q *reprisev1.ListFaultsRequest) (faults
 	return faults
 }
 
-func (g *Grid) listUsage(viewer string) (list []*journalpb.Usage) {
+func (g *Grid) listUsage(v viewer) (list []*journalpb.Usage) {
 	for _, project := range g.projects.Values() {
-		if viewer != "" && !g.mayCharge(viewer, project.Quota.Project) {
+		if name := project.Quota.Project; v.name != "" && name != v.name && !slices.Contains(v.projects, name) {
 			continue
 		}
 		usage := &journalpb.Usage{Quota: project.Quota}

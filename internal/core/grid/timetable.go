@@ -25,6 +25,7 @@ const (
 	missedDown    = "the cluster was down"
 	missedLost    = "a recovery or restore gave up that part of the journal"
 	missedRunning = "its last job was still running"
+	missedRefused = "the identity provider had refused its owner, who must log in again"
 	missedWaiting = "it was waiting for room, or for its files"
 	missedSkipped = "the clocks went forward, so it fell on another of its times"
 )
@@ -91,7 +92,9 @@ func (g *Grid) comeDue(p *plan, budget *int) {
 	}
 	// The id is taken whether or not it is used, since a fault can decide that.
 	id := g.nextJob(partCount(p.spec()))
-	switch {
+	switch owner, _ := g.tokens.People.Get(p.job.info.Owner); {
+	case owner.GetRefused():
+		g.miss(p, due, due, 1, missedRefused)
 	case due+p.grace() < now || due <= p.Recovered:
 		g.miss(p, due, due, 1, outage)
 	case len(p.Running) > 0 && !p.spec().Schedule.Overlap:

@@ -34,12 +34,17 @@ func (g *Grid) stepLogin(step *journalpb.LoginStep) reprisev1.Reason {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
 	known, _ := g.tokens.People.Get(token.User)
+	if person.GetRefused() && (known.GetIssuer() != person.Issuer || known.GetSubject() != person.Subject) {
+		person = nil // The login ends, but the name is no longer this person's.
+	}
 	if person != nil && !g.mayName(person, step.HoldsName) {
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	} else if !g.tokens.Step(token, int64(g.now())) {
 		return reprisev1.Reason_REASON_LATE
 	}
-	if person != nil {
+	if step.OnlySession && g.tokens.HasLogin(token.User, token.Login.Confirmed, int64(g.now())) {
+		return accepted
+	} else if person != nil {
 		if g.tokens.People.Set(person.User, person); !slices.Equal(known.GetProjects(), person.Projects) {
 			g.memberships, g.out.membersChanged = nil, true
 		}

@@ -2045,7 +2045,9 @@ type Token struct {
 	Maintainer bool   `protobuf:"varint,31,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
 	Login      *Login `protobuf:"bytes,32,opt,name=login,proto3" json:"login,omitempty"`
 	// The role of the nodes that a join token makes. Since semantics 4.
-	Joins         string `protobuf:"bytes,70,opt,name=joins,proto3" json:"joins,omitempty"`
+	Joins string `protobuf:"bytes,70,opt,name=joins,proto3" json:"joins,omitempty"`
+	// Only in a notice: it was revoked along with its user's schedules and projects.
+	WithUser      bool `protobuf:"varint,71,opt,name=with_user,json=withUser,proto3" json:"with_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2141,6 +2143,13 @@ func (x *Token) GetJoins() string {
 		return x.Joins
 	}
 	return ""
+}
+
+func (x *Token) GetWithUser() bool {
+	if x != nil {
+		return x.WithUser
+	}
+	return false
 }
 
 // What a token has that an identity provider vouches for. Times are in Unix nanoseconds.
@@ -2241,7 +2250,9 @@ type LoginStep struct {
 	// Set if the provider has just said who that is.
 	Person *Person `protobuf:"bytes,2,opt,name=person,proto3" json:"person,omitempty"`
 	// The person has shown a valid token of that name.
-	HoldsName     bool `protobuf:"varint,3,opt,name=holds_name,json=holdsName,proto3" json:"holds_name,omitempty"`
+	HoldsName bool `protobuf:"varint,3,opt,name=holds_name,json=holdsName,proto3" json:"holds_name,omitempty"`
+	// The refusal may only mean that this login's session is over. Since semantics 5.
+	OnlySession   bool `protobuf:"varint,4,opt,name=only_session,json=onlySession,proto3" json:"only_session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2297,6 +2308,13 @@ func (x *LoginStep) GetHoldsName() bool {
 	return false
 }
 
+func (x *LoginStep) GetOnlySession() bool {
+	if x != nil {
+		return x.OnlySession
+	}
+	return false
+}
+
 // The holder of a name. It outlasts their tokens, so their jobs keep their projects, and nobody else gets their name.
 type Person struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2307,7 +2325,9 @@ type Person struct {
 	// In order.
 	Projects []string `protobuf:"bytes,4,rep,name=projects,proto3" json:"projects,omitempty"`
 	// An operator has freed the name.
-	Free          bool `protobuf:"varint,5,opt,name=free,proto3" json:"free,omitempty"`
+	Free bool `protobuf:"varint,5,opt,name=free,proto3" json:"free,omitempty"`
+	// The provider's last word was a refusal. Since semantics 5.
+	Refused       bool `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2373,6 +2393,13 @@ func (x *Person) GetProjects() []string {
 func (x *Person) GetFree() bool {
 	if x != nil {
 		return x.Free
+	}
+	return false
+}
+
+func (x *Person) GetRefused() bool {
+	if x != nil {
+		return x.Refused
 	}
 	return false
 }
@@ -2961,7 +2988,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"KIND_REPLY\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\x11\n" +
-	"\rKIND_CROSSING\x10\x02\"\xf6\x01\n" +
+	"\rKIND_CROSSING\x10\x02\"\x93\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +
@@ -2973,25 +3000,28 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"maintainer\x18\x1f \x01(\bR\n" +
 	"maintainer\x12/\n" +
 	"\x05login\x18  \x01(\v2\x19.reprise.journal.v1.LoginR\x05login\x12\x14\n" +
-	"\x05joins\x18F \x01(\tR\x05joins\"\xa6\x01\n" +
+	"\x05joins\x18F \x01(\tR\x05joins\x12\x1b\n" +
+	"\twith_user\x18G \x01(\bR\bwithUser\"\xa6\x01\n" +
 	"\x05Login\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\x03R\tconfirmed\x12\x19\n" +
 	"\brenew_at\x18\x04 \x01(\x03R\arenewAt\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\x06R\x06ticket\x12\x16\n" +
-	"\x06sealed\x18\x06 \x01(\fR\x06sealed\"\x8f\x01\n" +
+	"\x06sealed\x18\x06 \x01(\fR\x06sealed\"\xb2\x01\n" +
 	"\tLoginStep\x12/\n" +
 	"\x05token\x18\x01 \x01(\v2\x19.reprise.journal.v1.TokenR\x05token\x122\n" +
 	"\x06person\x18\x02 \x01(\v2\x1a.reprise.journal.v1.PersonR\x06person\x12\x1d\n" +
 	"\n" +
-	"holds_name\x18\x03 \x01(\bR\tholdsName\"~\n" +
+	"holds_name\x18\x03 \x01(\bR\tholdsName\x12!\n" +
+	"\fonly_session\x18\x04 \x01(\bR\vonlySession\"\x98\x01\n" +
 	"\x06Person\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1a\n" +
 	"\bprojects\x18\x04 \x03(\tR\bprojects\x12\x12\n" +
-	"\x04free\x18\x05 \x01(\bR\x04free\"q\n" +
+	"\x04free\x18\x05 \x01(\bR\x04free\x12\x18\n" +
+	"\arefused\x18\x06 \x01(\bR\arefused\"q\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1c\n" +

@@ -56,7 +56,9 @@ type Query struct {
 	// With tokens: one who is logging in.
 	Person *Person `protobuf:"bytes,22,opt,name=person,proto3" json:"person,omitempty"`
 	// For the catalog: those of the viewer, as the grid has answered.
-	Projects      []string `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
+	Projects []string `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
+	// The viewer's token is not a login's. So the projects of their logins count only while one of those is valid.
+	PlainToken    bool `protobuf:"varint,121,opt,name=plain_token,json=plainToken,proto3" json:"plain_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *Query) GetProjects() []string {
 		return x.Projects
 	}
 	return nil
+}
+
+func (x *Query) GetPlainToken() bool {
+	if x != nil {
+		return x.PlainToken
+	}
+	return false
 }
 
 type isQuery_Kind interface {
@@ -885,7 +894,7 @@ var File_reprise_journal_v1_query_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\x87\b\n" +
+	"\x1ereprise/journal/v1/query.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/hosting.proto\x1a\x14reprise/v1/api.proto\x1a\x16reprise/v1/types.proto\"\xa8\b\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06viewer\x18\x01 \x01(\tR\x06viewer\x12\x12\n" +
 	"\x03job\x18\x02 \x01(\x04H\x00R\x03job\x12\x1f\n" +
@@ -916,7 +925,9 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\ftokens_since\x18\x14 \x01(\x06R\vtokensSince\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenId\x122\n" +
 	"\x06person\x18\x16 \x01(\v2\x1a.reprise.journal.v1.PersonR\x06person\x12\x1a\n" +
-	"\bprojects\x18x \x03(\tR\bprojectsB\x06\n" +
+	"\bprojects\x18x \x03(\tR\bprojects\x12\x1f\n" +
+	"\vplain_token\x18y \x01(\bR\n" +
+	"plainTokenB\x06\n" +
 	"\x04kind\"E\n" +
 	"\fRequestNames\x125\n" +
 	"\x05names\x18\x01 \x03(\v2\x1f.reprise.journal.v1.RequestNameR\x05names\"B\n" +

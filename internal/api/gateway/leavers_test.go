@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/signon/signontest"
+	"github.com/reprise-grid/reprise/internal/cli/login"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
+)
+
+func everySecond() *reprisev1.SubmitRequest {
+	times := &reprisev1.Timetable{Cron: "* * * * * *", TimeZone: "UTC", Overlap: true}
+	return &reprisev1.SubmitRequest{Source: "def main(args): return 1", Spec: &reprisev1.JobSpec{Schedule: times}}
+}
+
+func TestAPlainTokenHasALoginsProjectsOnlyWhileThatIsValid(t *testing.T) {
+	c, ctx := startCampus(t, time.Hour), t.Context()
+	ada := c.logIn("ada", "chem")
+	plain := c.client(call(t, c.operator, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "ada"}).Token, c.endpoints...)
+	shared := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{ReadableBy: []string{"project:chemistry"}}}))
+	charging := func() *reprisev1.SubmitRequest {
+		return &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{Project: "chemistry"}}
+	}
+	must(plain.Job(ctx, shared.Id))
+	must(plain.Submit(ctx, charging()))
+
+	must(client.CallSignOn(ctx, ada, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: ada.Config().Token}))
+	refused(t, connect.CodeNotFound, plain, client.API.GetJob, &reprisev1.GetJobRequest{Job: shared.Id})
+	refused(t, connect.CodePermissionDenied, plain, client.API.Submit, charging())
+
+	quota := &reprisev1.Quota{Project: "chemistry", Members: []string{"ada"}, Allowance: durationpb.New(time.Hour)}
+	call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota})
+	must(plain.Job(ctx, shared.Id))
+	must(plain.Submit(ctx, charging()))
+}
+
+func TestARefusalPausesSchedulesAndDropsProjectsUntilTheNextLogin(t *testing.T) {
+	c, ctx := startCampus(t, time.Second), t.Context()
+	ada := c.logIn("ada", "chem")
+	shared := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{ReadableBy: []string{"project:chemistry"}}}))
+	schedule := must(ada.Submit(ctx, everySecond())).Id
+	members := func() *reprisev1.Tally { return must(c.operator.Job(ctx, schedule)).Members }
+
+	c.idp.Set(signontest.Person{Subject: "ada", Disabled: true})
+	wantExpired(t, <-watching(ctx, ada))
+	eventually(t, "a missed time", func() bool {
+		return slices.ContainsFunc(members().GetMisses(), func(m *reprisev1.Miss) bool { return strings.Contains(m.Why, "refused its owner") })
+	})
+	refused(t, connect.CodeNotFound, c.operator.As("ada"), client.API.GetJob, &reprisev1.GetJobRequest{Job: shared.Id})
+
+	paused := members()
+	must(c.logIn("ada", "chem").Job(ctx, shared.Id))
+	eventually(t, "a new member", func() bool { return members().Succeeded > paused.Succeeded+paused.Running })
+}
+
+func TestNothingThatOutlastsTheGraceIsMadeInIt(t *testing.T) {
+	c, ctx := startCampus(t, time.Second), t.Context()
+	olga := c.logIn("olga", "admins")
+	job := submit(t, olga, echoProgram).Id
+	c.idp.Down.Store(true)
+	time.Sleep(time.Second)
+	refused(t, connect.CodePermissionDenied, olga, client.API.Submit, everySecond())
+	refused(t, connect.CodePermissionDenied, olga, client.API.Share, &reprisev1.ShareRequest{Job: job, With: []string{"eve"}})
+	refused(t, connect.CodePermissionDenied, olga, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "chemistry", Members: []string{"eve"}}})
+	must(olga.Amend(ctx, &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"eve"}}))
+}
+
+func TestARepeatedRevocationOfAUserEndsTheirSchedules(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	for user, withUser := range map[string]bool{"ada": true, "bob": false} {
+		api, token := c.researcher(user)
+		schedule := must(api.Submit(ctx, everySecond())).Id
+		notice := access.FirstToken(pki.HashToken(token.Token))
+		notice.User, notice.Operator, notice.WithUser = user, false, withUser
+		if err := c.gateways[0].RevokeAgain(ctx, []*journalpb.Token{notice}); err != nil {
+			t.Fatal(err)
+		}
+		if state := must(c.operator.Job(ctx, schedule)).State; (state != reprisev1.JobState_JOB_STATE_RUNNING) != withUser {
+			t.Errorf("the schedule of %s is %v", user, state)
+		}
+	}
+}
+
+func TestABrowserAsksForConsentToARefreshToken(t *testing.T) {
+	c := startCampus(t, time.Hour)
+	c.idp.Set(signontest.Person{Subject: "ada"})
+	must(login.Identity(t.Context(), c.provider.Describe(), login.Options{Browser: true, Tell: t.Logf, Open: func(link string) {
+		if !strings.Contains(link, "prompt=consent") {
+			t.Errorf("the link is %s", link)
+		}
+		signontest.Visit(t.Context(), link, "ada")
+	}}))
+}

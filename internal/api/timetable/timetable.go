@@ -5,6 +5,9 @@ package timetable
 import (
 	"errors"
 	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // A node may have no zone data of its own.
@@ -61,7 +64,34 @@ func checkClear(words []string, fields *cron.SpecSchedule) error {
 	if n := len(words); n >= 5 && (fields.Dom|fields.Dow)&starred == 0 && (words[n-3][0] == '*' || words[n-1][0] == '*') {
 		return errors.New("may mean days that match both its day and its weekday, or either; for either, write a range in place of the *, such as 1-31/2")
 	}
+	if len(words) >= 5 && slices.ContainsFunc(strings.Split(words[len(words)-1], ","), miscountsSunday) {
+		return errors.New("steps through the end of the week, where Sunday may count once or twice; list the weekdays")
+	}
 	return nil
+}
+
+// miscountsSunday reports whether the parser, whose week runs from 0 to 7, gets a range of weekdays such as sat-tue/2 wrong.
+func miscountsSunday(weekdays string) bool {
+	span, every, _ := strings.Cut(weekdays, "/")
+	from, through, _ := strings.Cut(span, "-")
+	step, _ := strconv.Atoi(every)
+	first, last := bits.TrailingZeros64(weekdaysOf(from)), bits.TrailingZeros64(weekdaysOf(through))
+	if step < 2 || first <= last || first > 6 {
+		return false
+	}
+	var meant uint64
+	for day := first; day <= last+7; day += step {
+		meant |= 1 << (day % 7)
+	}
+	return meant != weekdaysOf(weekdays)
+}
+
+func weekdaysOf(word string) uint64 {
+	parsed, _ := parser.Parse("0 0 * * " + word)
+	if fields, is := parsed.(*cron.SpecSchedule); is {
+		return fields.Dow & (1<<7 - 1)
+	}
+	return 0
 }
 
 func addOffsets(times *journalpb.Times, from time.Time) {

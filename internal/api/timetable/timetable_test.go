@@ -26,6 +26,7 @@ func TestLocalTimesAcrossChangesOfTheClocks(t *testing.T) {
 		{"odd days", "0 9 */2 * *", "UTC", "2027-01-07T00:00:00Z", "01-07 09:00+00:00, 01-09 09:00+00:00"},
 		{"odd days or a weekday", "0 9 1-31/2 * fri", "UTC", "2027-01-07T00:00:00Z", "01-07 09:00+00:00, 01-08 09:00+00:00"},
 		{"seconds first", "0 30 2 ? * fri", "UTC", "2027-01-07T00:00:00Z", "01-08 02:30+00:00, 01-15 02:30+00:00"},
+		{"a step through Sunday", "0 0 * * 1-7/2,fri-sun/2", "UTC", "2027-01-08T01:00:00Z", "01-10 00:00+00:00, 01-11 00:00+00:00"},
 		{"a leap day", "0 0 29 feb *", "UTC", "2027-01-07T00:00:00Z", "02-29 00:00+00:00, 02-29 00:00+00:00"},
 		{"Sunday as 7", "0 0 * * 7", "UTC", "2027-01-07T00:00:00Z", "01-10 00:00+00:00, 01-17 00:00+00:00"},
 	} {
@@ -69,7 +70,7 @@ func TestTimesAwayFromTheJumpsAreTheParsersOwn(t *testing.T) {
 func TestBadTimesAreRefused(t *testing.T) {
 	for _, bad := range [][2]string{
 		{"", "UTC"}, {"61 * * * *", "UTC"}, {"0 0 30 feb *", "UTC"}, {"@every 5m", "UTC"}, {"TZ=Asia/Tokyo 0 2 * * *", "UTC"},
-		{"0 2 * * ? *", "UTC"}, {"*/5 * ? * 2 *", "UTC"}, {"0 2 */2 * mon", "UTC"}, {"0 0 2 13 * */2", "UTC"},
+		{"0 2 * * ? *", "UTC"}, {"*/5 * ? * 2 *", "UTC"}, {"0 2 */2 * mon", "UTC"}, {"0 0 2 13 * */2", "UTC"}, {"0 2 * * sat-tue/2", "UTC"},
 		{"@daily", ""}, {"@daily", "Local"}, {"@daily", "Mars/Olympus"},
 	} {
 		if _, err := timetable.Compile(bad[0], bad[1], time.Now()); err == nil {

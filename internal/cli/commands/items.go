@@ -117,6 +117,18 @@ func valuesOf(text string) (values []string) {
 	return values
 }
 
+// isCutOpen reports whether a value that is not JSON opens a bracket or a quotation, and does not close it.
+func isCutOpen(value string) bool {
+	count := func(marks ...string) (n int) {
+		for _, mark := range marks {
+			n += strings.Count(value, mark)
+		}
+		return n
+	}
+	opensQuote := (value[0] == '"' || value[0] == '\'') && count(value[:1]) == 1
+	return !json.Valid([]byte(value)) && (opensQuote || count("[", "(", "{") > count("]", ")", "}"))
+}
+
 // constants are Starlark's words for JSON's.
 var constants = map[string]string{"True": "true", "False": "false", "None": "null"}
 
@@ -125,6 +137,8 @@ var constants = map[string]string{"True": "true", "False": "false", "None": "nul
 func typedAlike(name string, values []string, forScript bool) (fields []format.Field, err error) {
 	if slices.Contains(values, "") {
 		return nil, fmt.Errorf(`--each %s has a comma too many; write an empty text as ""`, name)
+	} else if at := slices.IndexFunc(values, isCutOpen); at >= 0 && len(values) > 1 {
+		return nil, fmt.Errorf(`--each %s would be cut at the comma after %s; write all its values as JSON, as in '%s=[0.5,1],"a,b"'`, name, values[at], name)
 	}
 	isPadded := func(value string) bool { return len(value) > 1 && value[0] == '0' && isDigits(value) }
 	areNames := slices.ContainsFunc(values, isPadded) && isDigits(strings.Join(values, ""))

@@ -26,10 +26,11 @@ func ScriptArgs(job *reprisev1.Job) string {
 	}
 	readWords(args, words)
 	for name, value := range item.ForEach {
+		option := strings.ReplaceAll(name.Str, "-", "_")
 		if value.Type == gjson.String {
-			args[strings.ReplaceAll(name.Str, "-", "_")] = typed(value.Str)
-		} else {
-			args[strings.ReplaceAll(name.Str, "-", "_")] = json.RawMessage(value.Raw)
+			args[option] = typed(value.Str)
+		} else if value.Type != gjson.Null || args[option] == nil { // A null adds no word, and so overrides none.
+			args[option] = json.RawMessage(value.Raw)
 		}
 	}
 	text, _ := json.Marshal(args) // It has only texts, true, and values that are JSON.

@@ -134,3 +134,10 @@ func TestALargeResultIsReadOnceForAllConditions(t *testing.T) {
 		t.Errorf("one condition takes %v allocations, and 251 take %v", one, all)
 	}
 }
+
+func TestAnItemsNullLeavesTheArgumentThatTheScriptGot(t *testing.T) {
+	script := &reprisev1.Job{Spec: &reprisev1.JobSpec{ArgsJson: `{"script":{"format":3,"args":["--shots","1000"]},"argv":[],"item":{"shots":null,"w":null}}`}}
+	if got := search.ScriptArgs(script); got != `{"shots":1000,"w":null}` {
+		t.Error(got)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
@@ -93,17 +94,7 @@ func (c Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	// Other commands may be reading the file, so it is replaced whole.
-	file, err := os.CreateTemp(filepath.Dir(path), ".client-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(append(text, '\n'))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return replace.Files(replace.Content{Name: path, Data: append(text, '\n'), Mode: 0o600, ForceMode: true})
 }
 
 func (c Config) validate() error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
@@ -68,7 +69,8 @@ func (o *outputFile) write(fill func(*os.File) error) error {
 	} else if err == nil && info.Size() > 0 && !o.force {
 		return fmt.Errorf("%s exists; choose another name, or replace it with --force", o.path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(o.path), ".reprise-*.partial")
+	target := replace.Target(o.path)
+	file, err := os.CreateTemp(filepath.Dir(target), ".reprise-*.partial")
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", o.path, errors.Unwrap(err))
 	}
@@ -80,7 +82,7 @@ func (o *outputFile) write(fill func(*os.File) error) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), o.path)
+	return replace.Rename(file.Name(), target)
 }
 
 // assignment splits NAME=VALUE.

@@ -19,7 +19,7 @@ func TestTheItemsOfAnArray(t *testing.T) {
 		{"", []string{`edges=[0,1],"a,b"`}, false, `[{"edges":[0,1]},{"edges":"a,b"}]`},
 		{"\uFEFF{\"z\": 1.0, \"a\": 2}\r\n[{}]\r\n", nil, false, `[{"z":1.0,"a":2},{}]`},
 		{`{"max_x": -1e-9, "fast": true, "slow": false, "none": null, "at": [1, "a b"], "name": "true"}`, nil, true,
-			`[{"argv":["--max-x=-1e-9","--fast","--no-slow","--at","1","a b","--name=true"],"item":{"max_x":-1e-9,`},
+			`[{"argv":["--max-x=-1e-9","--fast","--no-slow","--at","1","a b","--name=true"],"item":{"max_x":-1e-9,"fast":true,"slow":false,"none":null,"at":[1,"a b"],"name":"true"}}]`},
 		{`{"w": [-1e-05, 2]}`, nil, true, `"argv":["--w","-0.00001","2"]`},
 		{"", []string{"a=auto,.5,01,True"}, true, `[{"argv":["--a=auto"]},{"argv":["--a=.5"]},{"argv":["--a=01"]},{"argv":["--a=True"]}]`},
 		{"", []string{"bits=00,01,10"}, false, `[{"bits":"00"},{"bits":"01"},{"bits":"10"}]`},

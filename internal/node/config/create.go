@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // ClientFileName is the first operator's client configuration, beside the cluster's.
@@ -80,7 +81,7 @@ func (c *Cluster) writeFolder(token string, providers []string, right *founding.
 		return err
 	}
 	// The file comes last, so that a folder that has it has everything.
-	return disk.RenamePath(draft.Path(), c.Path())
+	return replace.Rename(draft.Path(), c.Path())
 }
 
 // checkDistinct is only for a new cluster, since the file goes on to list removed nodes, whose addresses are free again.

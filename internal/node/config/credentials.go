@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // The names in the credentials folder, besides those of nodes.
@@ -41,9 +42,9 @@ func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
 
 func (c *Cluster) writePair(name string, pair pki.Pair) error {
 	// The certificate comes last, so that a new one always has its key.
-	return disk.ReplacePaths(
-		disk.Replacement{Name: c.credential(name + ".key"), Data: pair.Key, Mode: 0o600},
-		disk.Replacement{Name: c.credential(name + ".crt"), Data: pair.Cert, Mode: 0o644},
+	return replace.Files(
+		replace.Content{Name: c.credential(name + ".key"), Data: pair.Key, Mode: 0o600},
+		replace.Content{Name: c.credential(name + ".crt"), Data: pair.Cert, Mode: 0o644},
 	)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 const (
@@ -59,7 +60,7 @@ func (c *Cluster) join(ask func(key []byte) (*reprisev1.JoinResponse, error)) er
 		return nil
 	} else if err != nil {
 		if key, err = pki.NewOwnKey(); err == nil {
-			err = disk.ReplacePath(c.credential(unnamedKey), key.PEM, 0o600)
+			err = replace.File(c.credential(unnamedKey), key.PEM, 0o600)
 		}
 	}
 	if err != nil {
@@ -71,15 +72,15 @@ func (c *Cluster) join(ask func(key []byte) (*reprisev1.JoinResponse, error)) er
 	}
 	id, err := model.ParseNode(answer.Node)
 	if err == nil {
-		err = disk.ReplacePaths(
-			disk.Replacement{Name: c.credential(authorityName + ".crt"), Data: []byte(answer.Authorities), Mode: 0o644},
-			disk.Replacement{Name: c.Path(), Data: []byte(answer.Settings), Mode: 0o644},
+		err = replace.Files(
+			replace.Content{Name: c.credential(authorityName + ".crt"), Data: []byte(answer.Authorities), Mode: 0o644},
+			replace.Content{Name: c.Path(), Data: []byte(answer.Settings), Mode: 0o644},
 		)
 	}
 	if err != nil {
 		return err
 	}
-	return disk.RenamePath(c.credential(unnamedKey), c.credential(joinedFile(id)))
+	return replace.Rename(c.credential(unnamedKey), c.credential(joinedFile(id)))
 }
 
 func (c *Cluster) readOwnKey(name string) (*pki.OwnKey, error) {
@@ -104,7 +105,7 @@ func (c *Cluster) nodePair(id model.NodeID) (pki.Pair, error) {
 
 // ReplaceOwnKey gives a node that has joined another.
 func (c *Cluster) ReplaceOwnKey(id model.NodeID, key *pki.OwnKey) error {
-	return disk.ReplacePath(c.credential(joinedFile(id)), key.PEM, 0o600)
+	return replace.File(c.credential(joinedFile(id)), key.PEM, 0o600)
 }
 
 // FollowAuthorities replaces ca.crt by one that [pki.Follows] it, and ignores any other. It reports whether the two are of one cluster.
@@ -114,5 +115,5 @@ func (c *Cluster) FollowAuthorities(offered []byte) (related bool, _ error) {
 	if err != nil || bytes.Equal(trusted, offered) || !pki.Follows(trusted, offered) {
 		return pki.ShareAuthority(trusted, offered) || pki.Follows(offered, trusted), err
 	}
-	return true, disk.ReplacePath(path, offered, 0o644)
+	return true, replace.File(path, offered, 0o644)
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // nextAuthorityKey is that of an authority which is trusted and issues nothing yet.
@@ -130,13 +130,13 @@ func (c *Cluster) takeAuthorityStep(step AuthorityStep) error {
 		if err != nil {
 			return err
 		}
-		if err := disk.ReplacePath(c.credential(nextAuthorityKey), next.Key, 0o600); err != nil {
+		if err := replace.File(c.credential(nextAuthorityKey), next.Key, 0o600); err != nil {
 			return err
 		}
 		return c.trust(authority.Bundle(next))
 	case IssueAnew:
 		if authority.Superseded() {
-			if err := disk.RenamePath(c.credential(nextAuthorityKey), c.credential(authorityName+".key")); err != nil {
+			if err := replace.Rename(c.credential(nextAuthorityKey), c.credential(authorityName+".key")); err != nil {
 				return err
 			}
 		}
@@ -150,7 +150,7 @@ func (c *Cluster) trust(bundle []byte) error {
 	if err := c.editClient(func(config *client.Config) { config.CA = string(bundle) }); err != nil {
 		return err
 	}
-	return disk.ReplacePath(c.credential(authorityName+".crt"), bundle, 0o644)
+	return replace.File(c.credential(authorityName+".crt"), bundle, 0o644)
 }
 
 // ReplaceSigningKey makes a new key for signing evidence. The operator's client configuration keeps the old one's public half.
@@ -170,7 +170,7 @@ func (c *Cluster) replaceSigningKey() error {
 	}); err != nil {
 		return err
 	}
-	if err := disk.ReplacePath(c.credential(signingKeyFile), text, 0o600); err != nil {
+	if err := replace.File(c.credential(signingKeyFile), text, 0o600); err != nil {
 		return err
 	}
 	return c.packKeys(c.issued("crt")...)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/sealed"
-	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // keysFile takes the place of plainKeyFiles on a journal machine, whose node seals it.
@@ -60,7 +60,7 @@ func (c *Cluster) plainKeys(id model.NodeID) (sealed.Keys, error) {
 
 // packKeys writes the file of keys for the machine of each journal node among these.
 func (c *Cluster) packKeys(nodes ...model.NodeID) error {
-	var files []disk.Replacement
+	var files []replace.Content
 	for _, id := range nodes {
 		if id.Role() != model.Journal {
 			continue
@@ -69,7 +69,7 @@ func (c *Cluster) packKeys(nodes ...model.NodeID) error {
 		if err != nil {
 			return err
 		}
-		files = append(files, disk.Replacement{Name: c.credential(keysFile(id)), Data: keys.File(), Mode: 0o600})
+		files = append(files, replace.Content{Name: c.credential(keysFile(id)), Data: keys.File(), Mode: 0o600})
 	}
-	return disk.ReplacePaths(files...)
+	return replace.Files(files...)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // A copy of a granted right cannot see that another was spent. The user's account and the running cluster can tell it.
@@ -32,7 +32,7 @@ func (r *Right) hasReceipt() bool {
 // keepReceipt reports no error, since an account without a writable home must be able to found.
 func (r *Right) keepReceipt() {
 	if name := r.receipt(); name != "" && os.MkdirAll(filepath.Dir(name), 0o700) == nil {
-		_ = disk.ReplacePath(name, nil, 0o600)
+		_ = replace.File(name, nil, 0o600)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // Right is the content of "founding" in a client.json.
@@ -125,7 +126,7 @@ func update(path string, change func(*Right) *Right) (right *Right, err error) {
 		if err != nil {
 			return err
 		}
-		return disk.ReplacePath(path, append(text, '\n'), 0o600)
+		return replace.File(path, append(text, '\n'), 0o600)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the right to found the cluster is in %s, which must be writable until that is done: %w", path, err)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
-	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // startedFile, in a cluster's folder, shows that the cluster has run, and holds its data setting as of then.
@@ -20,7 +20,7 @@ func (c *Cluster) noteStart() error {
 	if c.startedWith() == c.Data {
 		return nil
 	}
-	return disk.ReplacePath(c.Resolve(startedFile), []byte(c.Data), 0o644)
+	return replace.File(c.Resolve(startedFile), []byte(c.Data), 0o644)
 }
 
 func (c *Cluster) startedWith() string {

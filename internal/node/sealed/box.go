@@ -22,7 +22,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
@@ -80,7 +80,7 @@ func hasOtherNames(info fs.FileInfo) bool {
 }
 
 func (s stored) write(path string) error {
-	return overwriting(path, func() error { return disk.ReplacePath(path, s.encode(), 0o600) })
+	return overwriting(path, func() error { return replace.File(path, s.encode(), 0o600) })
 }
 
 type pad [32]byte

@@ -9,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // unfinished marks a node's folder that a restore is to fill. Without it, one that failed would look like a new cluster's.
@@ -27,7 +28,7 @@ func MarkUnfinished(folder string) error {
 	if err := disk.MakeDir(folder); err != nil {
 		return err
 	}
-	return disk.ReplacePath(filepath.Join(folder, unfinished), nil, 0o644)
+	return replace.File(filepath.Join(folder, unfinished), nil, 0o644)
 }
 
 // MarkFinished comes after Node has succeeded.

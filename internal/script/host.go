@@ -199,7 +199,7 @@ func (h *host) setting() any {
 	}
 	return map[string]any{
 		"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format,
-		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.watched) > 0,
+		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
 	}
 }
 
@@ -259,8 +259,7 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 	case record.OpModule:
 		return given, h.load(ctx, asked)
 	case opChanges:
-		h.inputs.release(asked.Name)
-		return given, nil
+		return given, h.inputs.release(asked.Name)
 	case opFetch:
 		return given, h.fetch(ctx, asked)
 	case opMap:

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,6 +22,9 @@ type inputs struct {
 	hashes map[string]string
 	// watched has the inputs that the script has not changed itself, by their real paths.
 	watched map[string]*watchedFile
+	// names has those of the record's files by their real paths, and own the names of those that the script has changed.
+	names map[string]string
+	own   map[string]bool
 }
 
 type watchedFile struct {
@@ -32,11 +34,14 @@ type watchedFile struct {
 }
 
 func watchInputs(files []record.File, at site) *inputs {
-	in := &inputs{began: time.Now(), hashes: map[string]string{}, watched: map[string]*watchedFile{}}
+	in := &inputs{began: time.Now(), hashes: map[string]string{}, watched: map[string]*watchedFile{}, names: map[string]string{}, own: map[string]bool{}}
 	for _, file := range files {
 		in.hashes[file.Name] = file.SHA256
 		for _, folder := range []string{at.folder, at.working} {
 			path, _ := filepath.EvalSymlinks(filepath.Join(folder, file.Name)) // Stat then fails too.
+			if folder == at.folder {
+				in.names[path] = file.Name
+			}
 			if found, err := os.Stat(path); err == nil && file.Input {
 				in.watched[path] = &watchedFile{file, found.ModTime()}
 			}
@@ -45,13 +50,25 @@ func watchInputs(files []record.File, at site) *inputs {
 	return in
 }
 
-// release stops watching a file or a folder.
-func (in *inputs) release(path string) {
-	if in != nil {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		maps.DeleteFunc(in.watched, func(each string, _ *watchedFile) bool { return isWithin(each, path) })
+// release stops watching a file or a folder that the script is about to change. It fails as check does.
+func (in *inputs) release(path string) error {
+	if in == nil {
+		return nil
 	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for each, name := range in.names {
+		in.own[name] = in.own[name] || isWithin(each, path)
+	}
+	for each, file := range in.watched {
+		if isWithin(each, path) {
+			if err := file.check(each); err != nil {
+				return err
+			}
+			delete(in.watched, each)
+		}
+	}
+	return nil
 }
 
 // check fails if the script may have read an input that is not the recorded one.
@@ -62,14 +79,21 @@ func (in *inputs) check() error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for path, file := range in.watched {
-		found, err := os.Stat(path)
-		if err == nil && found.Size() == file.Size && found.ModTime().Equal(file.modified) {
-			continue
-		} else if err != nil || copyChecked(path, file.SHA256, io.Discard) != nil {
-			return changedError(file.Name)
+		if err := file.check(path); err != nil {
+			return err
 		}
-		file.modified = found.ModTime()
 	}
+	return nil
+}
+
+func (file *watchedFile) check(path string) error {
+	found, err := os.Stat(path)
+	if err == nil && found.Size() == file.Size && found.ModTime().Equal(file.modified) {
+		return nil
+	} else if err != nil || copyChecked(path, file.SHA256, io.Discard) != nil {
+		return changedError(file.Name)
+	}
+	file.modified = found.ModTime()
 	return nil
 }
 
@@ -81,7 +105,7 @@ func changedError(name string) error {
 func (in *inputs) isNew(file *record.File, modified time.Time) (bool, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if hash, known := in.hashes[file.Name]; known && hash != file.SHA256 {
+	if hash, known := in.hashes[file.Name]; known && hash != file.SHA256 && !in.own[file.Name] {
 		return false, changedError(file.Name)
 	} else if known || modified.After(in.began.Add(-10*time.Millisecond)) && !modified.After(time.Now()) {
 		return false, nil

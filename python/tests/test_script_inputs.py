@@ -54,3 +54,20 @@ def test_a_rerun_misses_no_output(scripts, cluster, user):
     for arguments, differs in ([], ""), (["--", "short"], 'the hash of its file "b" is missing'):
         done = subprocess.run(command + arguments, env=scripts._environment, capture_output=True)
         assert json.loads(done.stdout)["differs"].partition(",")[0] == differs
+
+
+def test_a_script_may_rewrite_its_module_and_have_a_program_write_its_input(scripts):
+    (scripts.folder / "params.py").write_text("N = 1")
+    run = scripts.run("pathlib.Path('params.py').write_text('N = 22'); import params; print(params.N)")
+    assert (run.state, run.lines) == ("succeeded", ["22"])
+    for name in "abc":
+        (scripts.folder / name).write_text("2\n1\n")
+    source = "os.system('sort -o a a; echo 3 >>b; sed -i s/1/4/ c'); print(*(open(name).read() for name in 'abc'))"
+    run = scripts.run(source, *("--input=a", "--input=b", "--input=c"))
+    assert (run.state, "".join(run.lines)) == ("succeeded", "12 213 24")
+
+
+def test_a_script_cannot_change_an_input_over_anothers_change(scripts):
+    (scripts.folder / "a").write_text("1")
+    run = scripts.run("os.system('cp main.py a'); open('a', 'a')", "--input=a")
+    assert run.state == "interrupted" and "a has changed" in run.report["error"]

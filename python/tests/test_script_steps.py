@@ -181,3 +181,16 @@ def test_a_helpers_files_settings_and_packages_are_compared(scripts):
     """)
     things = "path a", "file a", "file a", "folder folder", "variable SCALE", "package numpy"
     assert run.lines == [f"'' {thing}" for thing in things], run.stderr
+
+
+def test_a_function_that_is_stood_in_for_is_pickled_and_held_as_the_original(scripts):
+    run = scripts.run("""
+        import pickle
+        from reprise._script import host, outside
+        host.SETTING["helps"] = True
+        outside.install()
+        class Lister: look = os.listdir
+        changed = os.listdir, os.scandir, os.stat, os.lstat, os.access, os.fork
+        print(pickle.loads(pickle.dumps(changed)) == changed, Lister().look(".") == os.listdir())
+    """)
+    assert run.lines == ["True True"], run.stderr

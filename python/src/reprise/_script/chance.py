@@ -99,7 +99,7 @@ def _seed_numpy_as_asked(seed_global: Callable[..., None], seed: object = None) 
 def _change_numpy(numpy_random: Any) -> None:
     numpy_random.bit_generator.randbits = lambda _bits: fresh_seed()
     wrap(numpy_random, "seed", _seed_numpy_as_asked)
-    numpy_random.seed.__module__, numpy_random.seed.__qualname__ = "numpy.random", "seed"  # for pickle
+    numpy_random.seed.__qualname__ = "seed"  # for pickle
     _seed_numpy(_globals_name)
 
 

@@ -15,12 +15,12 @@ from .fingerprints import is_instance, is_own_module
 # A result does not depend on what these hold.
 _TOOLS = {
     "_thread": ("LockType", "RLock"),
-    "threading": ("Semaphore", "Condition", "Event", "Barrier"),
+    "threading": ("Semaphore", "Condition", "Barrier"),
     "logging": ("Logger", "Handler"),
     "random": ("SystemRandom",),
     "concurrent.futures": ("Executor",),
     "multiprocessing.pool": ("Pool",),
-    "multiprocessing.synchronize": ("SemLock", "Event"),
+    "multiprocessing.synchronize": ("SemLock",),
     "os": ("_Environ",),
     "tqdm.std": ("tqdm",),
     "reprise.client": ("Client",),

@@ -34,14 +34,32 @@ def when_imported(name: str, change: Callable[[Any], None]) -> None:
     _pending[name] = change
 
 
+class _Builtin:
+    """Stands for a function of ``os``, which a class can hold without making a method of it."""
+
+    __qualname__: str
+
+    def __init__(self, wrapper: Callable[..., Any], original: Callable[..., Any]) -> None:
+        self._wrapper, self._original = wrapper, original
+
+    def __call__(self, /, *args: Any, **keywords: Any) -> Any:
+        return self._wrapper(self._original, *args, **keywords)
+
+    def __reduce__(self) -> str:
+        return self.__qualname__
+
+
 def wrap(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
     """Has calls of a function or method go to ``wrapper``, with the original before their arguments."""
     original = getattr(owner, name)
 
-    @functools.wraps(original)
-    def wrapped(*args: Any, **keywords: Any) -> Any:
+    def function(*args: Any, **keywords: Any) -> Any:
         return wrapper(original, *args, **keywords)
 
+    wrapped: Any = _Builtin(wrapper, original) if owner is os else function
+    functools.update_wrapper(wrapped, original, updated=() if owner is os else functools.WRAPPER_UPDATES)
+    if isinstance(owner, ModuleType):  # Pickle looks for it there.
+        wrapped.__module__ = owner.__name__
     setattr(owner, name, wrapped)
     if owner is os:
         for able in os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks, os.supports_effective_ids:

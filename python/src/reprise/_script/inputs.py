@@ -1,17 +1,22 @@
-"""Tells the host which of the script's own modules Python loads, and which inputs the script itself changes."""
+"""Tells the host which of the script's own modules Python loads, and which recorded files the script itself changes."""
 
 import os
+import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader, SourcelessFileLoader
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 from . import contents, host
 from .hooks import wrap
+from .writes import EVENTS, changed_by, command_of
 
-# Each has how many of the event's first arguments are paths.
-_CHANGES = {"open": 1, "os.remove": 1, "os.truncate": 1, "os.rename": 2, "shutil.rmtree": 1, "sqlite3.connect": 1}
+# In a command line, a file that the program writes follows one of these.
+_BEFORE_OUTPUT = re.compile(r">+|-o|--out(put)?|of|tee")
+
+_released: set[str] = set()
 
 
 def _load(create: Callable[..., Any], loader: Any, spec: Any) -> Any:
@@ -22,14 +27,23 @@ def _load(create: Callable[..., Any], loader: Any, spec: Any) -> Any:
     return create(loader, spec)
 
 
+def _outputs(words: list[str]) -> Iterator[str]:
+    """Any other change of an input may be the user's, who edits it while the program runs."""
+    in_place = False
+    for before, word in pairwise(["", *words]):
+        if in_place or _BEFORE_OUTPUT.fullmatch(before):
+            yield word
+        in_place = word not in "|&;" and (in_place or word == "--in-place" or (before, word) == ("sed", "-i"))
+
+
 def _audit(event: str, args: tuple[Any, ...]) -> None:
-    if event not in _CHANGES or (event == "open" and not args[2] & (os.O_WRONLY | os.O_RDWR)):
+    if event not in EVENTS or event in ("os.mkdir", "os.rmdir", "os.link", "os.symlink"):
         return
-    for given in args[: _CHANGES[event]]:
-        if isinstance(given, str | bytes | os.PathLike) and os.path.exists(given):  # noqa: PTH110
-            path = os.path.realpath(os.fsdecode(given))
-            if path.isprintable():
-                host.tell("changes", name=path)
+    paths = changed_by(event, args) or _outputs(command_of(event, args))
+    for path in map(os.path.realpath, filter(os.path.exists, paths)):
+        if path.isprintable() and path not in _released:
+            _released.add(path)
+            host.tell("changes", name=path)
 
 
 def install() -> None:

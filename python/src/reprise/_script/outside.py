@@ -15,6 +15,7 @@ from typing import Any
 
 from . import contents, host
 from .hooks import wrap
+from .writes import EVENTS, command_of
 
 # These say where a process runs, and for whom.
 _LOCAL_SETTINGS = re.compile(
@@ -137,9 +138,8 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
         _note_path("folder", args[0] or ".")
     elif event == "sqlite3.connect":
         _note_path("file", args[0])
-    elif event in ("subprocess.Popen", "os.system"):  # What a program reads is known only from its command line.
-        words = args[:1] if event == "os.system" else args[1]
-        for word in re.findall(r"[^\s=<>|;'\"]+", " ".join(map(os.fsdecode, words))):
+    elif event in EVENTS:
+        for word in command_of(event, args):
             _note_path("file", word)
             for name in re.findall(r"\$\{?(\w+)", word):
                 _note(f"variable {name}")

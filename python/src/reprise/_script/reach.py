@@ -5,6 +5,7 @@ import functools
 import gc
 import hashlib
 import importlib.util
+import io
 import marshal
 import sys
 from collections import deque
@@ -29,8 +30,11 @@ _UNBOUNDED = {
     ("exec",),
     ("import_module",),
     ("importlib", "import_module"),
+    ("__import__",),
     ("sys", "modules"),
 }
+_UNBOUNDED_WORDS = {"__subclasses__", "__globals__", "__closure__", "f_globals", "f_locals", "get_objects", "getmodule"}
+_GLOBAL_OPS = ("LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL", "DELETE_GLOBAL")
 
 
 class Reach:
@@ -44,6 +48,12 @@ class Reach:
         """Each key begins with that of the part in which it was met."""
         self.symbols: dict[Any, str] = {}
         """Has a key for each of Qiskit's parameters, whose own ids are random."""
+        self.marks: dict[str, object] = {}
+        """Has what a call may change but does not depend on: what caches hold, and how far files are written."""
+        self.borrowed: dict[str, Any] = {}
+        """Has the libraries' variables that the code names."""
+        self.logs: list[Any] = []
+        """Has the files that are open for appending."""
         self.words: set[str] = set()
         """The names and texts in the code."""
         self.hidden = ""
@@ -104,9 +114,20 @@ class Reach:
             return [self._walk(self._module(value))]
         if issubclass(kind, type):
             return [self._walk(self._class(value))]
+        if isinstance(value, io.IOBase):
+            self._file(value)
         for symbol in symbols(value):
             self.symbols.setdefault(symbol, f"parameter {len(self.symbols)}")
         return [self._walk(kind), self._walk(self._generator(value) or contents(value))]
+
+    def _file(self, file: Any) -> None:
+        if file.closed or not file.writable() or not file.seekable():
+            return
+        file.flush()
+        if "a" in getattr(file, "mode", "") and isinstance(file.name, str):
+            self.logs.append(file)
+        else:
+            self.marks[self._part] = self.marks.get(self._part), file.tell()
 
     def _unordered(self, values: Any) -> list[bytes]:
         """The order of a set of objects follows their addresses, and so cannot name their generators."""
@@ -125,13 +146,17 @@ class Reach:
         return [key, getattr(value, "pool", None), fields]
 
     def _cache(self, cached: Any) -> Any:
-        """What it holds follows from its function, unless that is a generator."""
+        """What it holds follows from its function, unless that is a generator or has been changed."""
         function, known, outer = cached.__wrapped__, len(self.generators), (self._part, self._met)
         self._part, self._met = f"{function.__qualname__} {known}", 0
+        hashes = []
         for held in gc.get_referents(cached):
             is_index = type(held) is dict and type(next(iter(held.values()), None)).__name__ == "_lru_list_elem"
             if held is not vars(cached) and held is not function and not is_index:
-                self._walk(held)
+                hashes.append(self._walk(held))
+        if is_own_module(cached.__module__):
+            name = f"the cache of {function.__qualname__}"
+            self.marks[name] = self.marks.get(name), sorted(hashes)
         self._part, self._met = outer
         if len(self.generators) > known and cached.cache_info().maxsize and cached.cache_info().currsize > 1:
             self.hidden = self.hidden or "a cache of generators"  # Each use changes their order.
@@ -168,6 +193,8 @@ class Reach:
             self._variable(function, code.co_name, "__dict__", vars(function))
         reading = _read(code)
         self.words |= reading.words
+        if unbounded := reading.words & _UNBOUNDED_WORDS:
+            self.hidden = self.hidden or f"what {min(unbounded)} gives"
         for chain in reading.chains:
             self._follow(scope, chain)
         for name in reading.imports:
@@ -187,6 +214,8 @@ class Reach:
                 continue
             if n == 1 or is_own_module(owner):
                 self._variable(scope, owner, name, value)
+            else:
+                self.borrowed[f"{owner}.{name}"] = value
             return
 
     def _imported(self, name: str, scope: dict[str, Any], words: set[str]) -> None:
@@ -227,9 +256,9 @@ class _Reading:
         steps, in_chain = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"], False
         self.words |= {each.argval for each in steps if isinstance(each.argval, str)}
         for n, each in enumerate(steps):
-            if in_chain and each.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            if in_chain and each.opname in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR", "DELETE_ATTR"):
                 self.chains[-1] += (each.argval,)
-            elif in_chain := each.opname in ("LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL"):
+            elif in_chain := each.opname in _GLOBAL_OPS:
                 self.chains.append((each.argval,))
             elif each.opname == "IMPORT_NAME":
                 self.imports.append("." * steps[n - 2].argval + each.argval)

@@ -3,6 +3,7 @@
 import base64
 import importlib
 import pickle
+import sys
 import tempfile
 import threading
 import traceback
@@ -12,10 +13,11 @@ from io import BytesIO
 from typing import IO, Any
 
 from .._wire import Json
-from . import format2, generators, host, outside, results
+from . import format2, generators, host, outside, results, writes
 from .fingerprints import fingerprint
 from .output import printing_as
 from .reach import ARGUMENT, Reach
+from .traces import Traces
 
 # A longer result is stored as a file.
 _MAX_INLINE_BYTES = 64 << 10
@@ -36,7 +38,9 @@ def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[s
     if difference:
         host.tell("note", name=f"{what}, as {difference}.")
         return call.compute()
-    if call.lacks_changes(saved.answer):
+    if name := writes.lacking(saved.answer.get("wrote", ())):
+        host.tell("note", name=f"Step {call.name} runs again, as {name} is not as it left it.")
+    if name or call.lacks_changes(saved.answer):
         return call.compute(saved)
     return call.take(call.ask(takes=True))
 
@@ -48,9 +52,10 @@ class _Call:
     - ``drew``, the keys of the generators that it changed, and hashes of the states in which it found them: ``given``
       for those of its arguments, and ``chance`` for all;
     - ``holds``, the keys of the generators that are in its result;
+    - ``wrote``, its changes of files;
     - ``used``, what it took from a helper's machine;
     - ``again``, the reason why it can never be skipped;
-    - ``value``, unless that is in a file: its result or what it ``raised``, and its generators' states.
+    - ``value``, unless that is in a file: its result or what it ``raised``, its generators' states, and what it wrote.
     """
 
     def __init__(self, function: Callable[..., Any], args: tuple[Any, ...], keywords: dict[str, Any]) -> None:
@@ -101,18 +106,22 @@ class _Call:
             return difference
         if self._chance(sorted({*self._reach.generators, *saved.get("drew", ())})) != saved.get("chance", ""):
             return "its generators differ"
+        if name := writes.lacking(saved.get("wrote", ())):
+            return f"it writes {name}"
         thing = outside.difference(saved["used"])
         return thing and f"the {thing} differs"
 
     def lacks_changes(self, saved: Json) -> bool:
         return any(self._reach.parts.get(key) != last for key, last in saved.get("changed", {}).items())
 
-    def take(self, saved: host.Asked) -> Any:
+    def take(self, saved: host.Asked, *, has_run: bool = False) -> Any:
         if saved.stored is None:
-            result, states = self._load(BytesIO(base64.b64decode(saved.answer["value"])))
+            result, states, kept = self._load(BytesIO(base64.b64decode(saved.answer["value"])))
         else:
             with host.fetched(saved) as file:
-                result, states = self._load(file)
+                result, states, kept = self._load(file)
+        if not has_run:
+            writes.restore(saved.answer.get("wrote", ()), kept)
         for key, state in states.items():
             generators.restore(self._generators[key], state)
         if lines := saved.answer.get("raised"):
@@ -124,28 +133,36 @@ class _Call:
         before = {key: generators.state(each) for key, each in self._generators.items()}
         helps, is_alone = host.SETTING.get("helps"), threading.active_count() == 1
         digests = {key: generators.digest(each) for key, each in self._generators.items()} if helps else {}
+        traces = Traces(self._reach)
         try:
-            with printing_as(self._strand), outside.watched() as used:
+            with (
+                printing_as(self._strand),
+                outside.watched() as used,
+                writes.watched(self._strand, self._reach.logs) as watch,
+            ):
                 held, raised = [self._function(*self._args, **self._keywords)], None
         except Exception as error:
             held, raised = [error], error
-        answer, states = self._effects(before, is_alone=is_alone and threading.active_count() == 1)
-        if saved and saved.answer["changed"] == answer.get("changed"):
-            return self.take(saved)
+        is_alone = is_alone and threading.active_count() == 1
+        answer, states = self._effects(before, traces, is_alone=is_alone)
+        wrote, kept = watch.effects(is_alone=is_alone and not _is_child())
+        answer |= {"wrote": wrote} if wrote else {}
+        if saved and all(saved.answer.get(key) == answer.get(key) for key in ("changed", "wrote")):
+            return self.take(saved, has_run=True)
         if raised is not None:
             with suppress(Exception):  # A resume runs the step again if its exception cannot be made again.
                 if _text_of(pickle.loads(pickle.dumps(raised))) == _text_of(raised):
                     lines = "".join(traceback.format_exception(raised))[-4096:].encode(errors="replace").decode()
-                    self._save(held, states, answer | {"raised": lines})
+                    self._save(held, (states, kept), answer | {"raised": lines})
             raise raised
         if helps:
             keys = sorted({*self._reach.generators, *states})
             answer |= {"used": used, "chance": _joined(digests.get(key, b"") for key in keys)}
         if why := answer.get("again") or ("changed" in answer and f"it changes {_named(answer['changed'])}"):
             host.tell("note", name=f"A resume would run step {self.name} again, as {why}.")
-        return self._save(held, states, answer)
+        return self._save(held, (states, kept), answer)
 
-    def _effects(self, before: Mapping[str, bytes], *, is_alone: bool) -> tuple[Json, dict[str, bytes]]:
+    def _effects(self, before: Mapping[str, bytes], traces: Traces, *, is_alone: bool) -> tuple[Json, dict[str, bytes]]:
         first, last = self._reach, Reach(self._function, self._args, self._keywords)
         self._generators = generators.of_libraries() | first.generators
         states = {key: generators.state(each) for key, each in self._generators.items()}
@@ -156,16 +173,16 @@ class _Call:
         drawn = states.keys() & before.keys()
         if drawn and not is_alone and "random" not in first.words and drawn.isdisjoint(first.generators):
             again = "another thread may have drawn from a generator that it could reach"
-        changed = _changes(first.parts, last.parts)
+        changed = dict.fromkeys(traces.changes(Traces(last)), "otherwise") | _changes(first.parts, last.parts)
         answer = {"parts": first.parts, "changed": changed, "given": self._given, "drew": [*states], "again": again}
         return {key: each for key, each in answer.items() if each}, states
 
-    def _save(self, held: list[Any], states: Mapping[str, bytes], answer: Json) -> Any:
+    def _save(self, held: list[Any], effects: tuple[Any, ...], answer: Json) -> Any:
         """Takes the result out of ``held``, so that it is not in memory beside its copy."""
         with tempfile.SpooledTemporaryFile(_MAX_INLINE_BYTES) as file:
             try:
                 pickler = results.Pickler(file, self._generators, self._reach.symbols)
-                pickler.dump((held.pop(), states))
+                pickler.dump((held.pop(), *effects))
             except (pickle.PicklingError, TypeError, AttributeError) as error:
                 advice = "return what pickle takes"
                 raise TypeError(f"the result of step {self.name} cannot be saved ({error}); {advice}") from error
@@ -187,6 +204,10 @@ class _Call:
     def _load(self, file: IO[bytes]) -> Any:
         symbols = {key: each for each, key in self._reach.symbols.items()}
         return results.Unpickler(file, self._generators | symbols).load()
+
+
+def _is_child() -> bool:
+    return bool((processes := sys.modules.get("multiprocessing")) and processes.parent_process())
 
 
 def _hidden_in(reach: Reach) -> str:

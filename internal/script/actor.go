@@ -21,7 +21,7 @@ const (
 	maxInlineBytes, maxAnswerBytes = 128 << 10, 64 << 20
 	// Each poll is logged, so one that repeats a fruitless one waits this long for news.
 	pollGap = 20 * time.Millisecond
-	// A thread waits this long for another to claim the recorded commands that it asks for.
+	// A thread waits this long for another to claim the recorded commands that it asks for, beyond twice the time that the other took to reach them.
 	claimPatience, claimPoll = time.Minute, 10 * time.Millisecond
 	// After so long a rest, a round trip before the next command costs little.
 	longRest = 50 * time.Millisecond
@@ -202,12 +202,16 @@ func (r *request) within(ctx context.Context, least time.Duration) (context.Cont
 }
 
 func (a *actor) submit(ctx context.Context, asked *request) (answer []byte, effects []message, err error) {
-	for began := time.Now(); ctx.Err() == nil; time.Sleep(claimPoll) {
+	for began, noted := time.Now(), false; ctx.Err() == nil; time.Sleep(claimPoll) {
 		other := a.playback.paidElsewhere(&asked.Entry)
 		if other == nil {
 			break
 		}
-		if time.Since(began) > claimPatience {
+		if !noted && time.Since(began) > claimPatience {
+			noted = true
+			a.options.note("The command at %s waits until another thread has come to its own, equal one at %s.", asked.Line, other.Line)
+		}
+		if time.Since(began) > claimPatience+2*other.Elapsed {
 			return nil, nil, &Difference{&asked.Entry, other}
 		}
 	}

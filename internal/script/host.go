@@ -55,6 +55,7 @@ const (
 	opNote    = "note"
 	opBatches = "batches"
 	opRaised  = "raised"
+	opExits   = "exits"
 	opChanges = "changes"
 	opFetch   = "fetch"
 	opMap     = "map"
@@ -121,9 +122,11 @@ type host struct {
 	changed bool
 	stop    context.CancelCauseFunc
 
-	mu      sync.Mutex
-	began   bool
-	raised  record.End
+	mu     sync.Mutex
+	began  bool
+	raised record.End
+	// exits is the status with which the script has said that it ends.
+	exits   int
 	results results
 	outcome Outcome
 	noted   []string
@@ -165,6 +168,11 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox, Secrets: h.options.Secrets,
 		Setting: h.setting(), Isolation: h.options.Hosted.isolation(), MemoryMiB: h.options.Hosted.MemoryMiB, Cores: h.options.Hosted.Cores,
 	}, h)
+	h.mu.Lock()
+	if ending.Signal != 0 && h.exits == 128+int(ending.Signal) {
+		ending = process.Ending{Status: h.exits}
+	}
+	h.mu.Unlock()
 	switch {
 	case ctx.Err() != nil:
 		return end, context.Cause(ctx)
@@ -254,7 +262,7 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 		if asked.Strand == "" { // The main strand is never skipped, so its result needs no entry.
 			return given, h.hear(asked)
 		}
-	case opHello, opRaised, opNote:
+	case opHello, opRaised, opExits, opNote:
 		return given, h.hear(asked)
 	case record.OpModule:
 		return given, h.load(ctx, asked)
@@ -343,7 +351,7 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 			h.outputs.log(asked.Output())
 		}
 		return answer, err
-	case isComputed(asked.Op) || asked.Op == record.OpOrder:
+	case isComputed(asked.Op) || asked.Op == record.OpOrder || isWorkers(&asked.Entry):
 		h.follows(&asked.Entry)
 		return nil, nil
 	}
@@ -383,6 +391,8 @@ func (h *host) hear(asked *request) error {
 	switch asked.Op {
 	case opRaised:
 		return json.Unmarshal(asked.Body, &h.raised)
+	case opExits:
+		h.exits = asked.Has
 	case opNote:
 		if text := fmt.Sprintf("%.500s", asked.Name); len(h.noted) < maxNotes && !slices.Contains(h.noted, text) {
 			h.noted = append(h.noted, text)

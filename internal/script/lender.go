@@ -3,7 +3,7 @@ package script
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +17,10 @@ import (
 type lender struct {
 	record  *record.Record
 	entries map[record.Place]*record.Entry
+	// oldWorkers and workers are the sessions of the old job and of the continuation.
+	oldWorkers, workers workersSessions
+	// fatal has the places of the answers that the old script may have failed of.
+	fatal map[record.Place]bool
 
 	mu sync.Mutex
 	// parted has the threads that borrow no more, and threads the thread of each step's strand.
@@ -42,8 +46,10 @@ func newLender(ctx context.Context, api *client.Client, old uint64, own []record
 }
 
 func lenderOf(r *record.Record, own []record.Entry) *lender {
+	old := newPlayback(r.Entries)
 	l := &lender{
-		record: r, entries: newPlayback(r.Entries).entries, parted: map[string]bool{}, threads: map[string]string{},
+		record: r, entries: old.entries, oldWorkers: old.workers, workers: workersSessions{}, fatal: fatalAnswers(r),
+		parted: map[string]bool{}, threads: map[string]string{},
 		changed: map[int64]bool{}, busy: map[int64]bool{}, lent: map[int64]bool{},
 	}
 	for i := range own {
@@ -67,7 +73,7 @@ var ownOps = map[string]bool{
 
 func (l *lender) same(e *record.Entry) bool {
 	old := l.entries[e.Place]
-	return old != nil && old.SameRequest(e) && !l.changed[e.Session]
+	return old != nil && l.workers.same(e, old, l.oldWorkers) && !l.changed[e.Session]
 }
 
 func (l *lender) thread(strand string) string { return cmp.Or(l.threads[strand], strand) }
@@ -81,25 +87,19 @@ func (l *lender) beginStep(asked *request) {
 }
 
 func (l *lender) note(e *record.Entry, borrowed bool) {
-	if e.Op == record.OpOpen && !l.same(e) {
+	if l.workers.note(e); e.Op == record.OpOpen && isWorkers(e) {
+		l.changed[e.Tag()] = !slices.Contains(slices.Collect(maps.Values(l.oldWorkers)), e.Hash)
+		return
+	} else if e.Op == record.OpOpen && !l.same(e) {
 		l.changed[e.Tag()] = true
 	} else if e.Op == record.OpSubmit && !borrowed {
 		l.busy[e.Session] = true
 	}
 	if borrowed {
 		l.lent[e.Tag()] = true
-	} else if e.Op != record.OpStep && (!l.same(e) || !ownOps[e.Op] && e.Op != record.OpSubmit && l.entries[e.Place].File == nil) {
+	} else if e.Op != record.OpStep && (!l.same(e) || !ownOps[e.Op] && e.Op != record.OpSubmit && !l.fatal[e.Place] && l.entries[e.Place].File == nil) {
 		l.parted[l.thread(e.Strand)] = true
 	}
-}
-
-// diedOf reports whether the old script failed because an outcome of that batch was lost. To continue it is to ask for another try.
-func (l *lender) diedOf(b *batch) bool {
-	const lost = "outcome_unknown"
-	return l.record.End != nil && strings.Contains(l.record.End.Error, lost) && slices.ContainsFunc(b.replies, func(text string) bool {
-		var reply record.Reply
-		return json.Unmarshal([]byte(text), &reply) == nil && reply.Error == lost
-	})
 }
 
 // lend returns the old entry for a request, and the messages that log its replies. A nil lender lends nothing.
@@ -119,14 +119,14 @@ func (l *lender) lend(asked *request) (old *record.Entry, replies []message, len
 		return nil, nil, false
 	}
 	old = l.entries[asked.Place]
-	if old.File != nil { // The other job still has it.
+	if old.File != nil || l.fatal[old.Place] { // The other job still has the file.
 		return nil, nil, false
 	} else if hasReplies(old) {
 		b := newBatch()
 		for _, reply := range l.record.Replies[old.Tag()] {
 			b.add(reply)
 		}
-		if !b.complete || l.diedOf(b) {
+		if !b.complete {
 			return nil, nil, false
 		}
 		replies = givenAgain(asked, b.replies)

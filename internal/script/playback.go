@@ -75,13 +75,15 @@ type playback struct {
 	// within has the earlier entries of each strand and of all that it started, and steps says which of those strands are steps'.
 	within map[string][]*record.Entry
 	steps  map[string]bool
+	// workers has the sessions of all incarnations.
+	workers workersSessions
 }
 
 func newPlayback(earlier []record.Entry) *playback {
 	p := &playback{
 		entries: map[record.Place]*record.Entry{}, ends: map[string]int{}, earlier: earlier,
 		unplayed: map[record.Place]bool{}, submitted: map[string][]record.Place{}, skipped: map[string]bool{},
-		within: map[string][]*record.Entry{}, steps: map[string]bool{},
+		within: map[string][]*record.Entry{}, steps: map[string]bool{}, workers: workersSessions{},
 	}
 	for i := range earlier {
 		e := &earlier[i]
@@ -89,7 +91,7 @@ func newPlayback(earlier []record.Entry) *playback {
 		for _, strand := range lineage(e.Strand) {
 			p.within[strand] = append(p.within[strand], e)
 		}
-		if e.Op == record.OpSubmit {
+		if p.workers.note(e); e.Op == record.OpSubmit {
 			p.submitted[e.Hash] = append(p.submitted[e.Hash], e.Place)
 		}
 	}
@@ -101,7 +103,7 @@ func (p *playback) play(asked *record.Entry) (*record.Entry, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	found := p.entries[asked.Place]
-	if found != nil && !found.SameRequest(asked) {
+	if p.workers.note(asked); found != nil && !p.workers.same(asked, found, p.workers) {
 		if !p.mayDiffer(asked) {
 			return nil, &Difference{asked, found}
 		}
@@ -202,7 +204,7 @@ func (p *playback) shortfall(succeeded bool) *Difference {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, e := range p.earlier {
-		if p.awaited(e.Place) && !p.mayDiffer(&e) && (!succeeded || e.Strand == record.MainStrand || e.Strand == mainEmits) {
+		if p.awaited(e.Place) && !p.mayDiffer(&e) && !isWorkers(&e) && e.Op != record.OpOrder && (!succeeded || e.Strand == record.MainStrand || e.Strand == mainEmits) {
 			return &Difference{Recorded: &p.earlier[i]}
 		}
 	}

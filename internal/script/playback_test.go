@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -22,6 +23,18 @@ func TestWorkThatChangesThreadsIsNotPaidForAgain(t *testing.T) {
 		}
 		if _, _, err := a.submit(t.Context(), &request{Entry: submitAt("main/a.1", 1, "x")}); err != nil {
 			t.Errorf("a thread that repeats its own commands gets %v", err)
+		}
+	})
+}
+
+func TestAThreadGetsAsLongAsItTookToReachItsCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := submitAt("main/a.0", 0, "x")
+		slow.Elapsed = time.Hour
+		a := &actor{playback: newPlayback([]record.Entry{slow}), batches: newBatches()}
+		time.AfterFunc(time.Hour, func() { _, _ = a.playback.play(&slow) })
+		if _, _, err := a.submit(t.Context(), &request{Entry: submitAt(record.MainStrand, 0, "x")}); err != nil {
+			t.Errorf("another thread's equal command gets %v", err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -72,6 +73,41 @@ func (o *Outcome) differs(r *record.Record) string {
 		return fmt.Sprintf("it %s, and the job's script ended with %s", o.State, cmp.Or(r.End.Error, "no error"))
 	case !slices.Equal(tokensOf(string(o.Result)), tokensOf(r.Job.Result.GetJson())):
 		return fmt.Sprintf("its result is not the job's, which is %.200s", r.Job.Result.GetJson())
+	}
+	return o.differsInStderr(r)
+}
+
+// folders matches the start of an absolute path.
+var folders = regexp.MustCompile(`(?:^|\B)/(?:[^/\s"]+/)+`)
+
+// differsInStderr compares which lines there are, since a warning is given only once, wherever a start first meets it.
+// It passes over what is no result: times, folders, progress bars, a failure's traceback and the host's remarks.
+func (o *Outcome) differsInStderr(r *record.Record) string {
+	homes := []string{o.folder + "/", "/"}
+	for _, each := range r.Environments {
+		homes = append(homes, each.Folder+"/", "/")
+	}
+	fromHome := strings.NewReplacer(homes...)
+	read := func(lines []record.Line) map[string]string {
+		texts := map[string]string{}
+		for _, line := range lines {
+			isTraceback := o.Error != "" && strings.HasPrefix(line.Text, "  ")
+			if text := strings.TrimSpace(line.Text); line.Stream == record.Stderr && text != "" && !isTraceback && !strings.Contains(strings.TrimSuffix(line.Text, "\r\n"), "\r") && !strings.HasPrefix(text, remarkPrefix) {
+				texts[withoutReadings(folders.ReplaceAllLiteralString(fromHome.Replace(text), "/"))] = text
+			}
+		}
+		return texts
+	}
+	ours, theirs := read(o.Output), read(r.Output)
+	for _, key := range slices.Sorted(maps.Keys(ours)) {
+		if theirs[key] == "" {
+			return fmt.Sprintf("its standard error has the line %.200q, and the job's has not", ours[key])
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(theirs)) {
+		if ours[key] == "" {
+			return fmt.Sprintf("its standard error lacks the job's line %.200q", theirs[key])
+		}
 	}
 	return ""
 }

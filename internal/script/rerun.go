@@ -43,6 +43,9 @@ type Outcome struct {
 	Emitted []Emitted
 	// Saved has the last file of each name, with those of steps that were read.
 	Saved map[string]record.File
+
+	// folder is where the script lay.
+	folder string
 }
 
 // Emitted is a value that a script passed to reprise.emit.
@@ -85,7 +88,7 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs
 	end, err := h.run(ctx, python, &b.Manifest, at)
 	outcome := h.outcome
-	outcome.Output, outcome.Saved = output, map[string]record.File{}
+	outcome.Output, outcome.Saved, outcome.folder = output, map[string]record.File{}, at.folder
 	for name, e := range h.lastSaved {
 		outcome.Saved[name] = *e.File
 	}

@@ -23,6 +23,7 @@ const (
 	maxUnfinished = 1024
 	// The start of a line is shown after this long, as for a progress bar.
 	showPartialAfter = 100 * time.Millisecond
+	remarkPrefix     = "reprise: "
 )
 
 // source is one strand's use of one stream.
@@ -130,7 +131,7 @@ func (t *transcript) say(text string) {
 }
 
 func (t *transcript) remark(at record.Place, text string) record.Line {
-	line := record.Line{Place: at, Stream: record.Stderr, Text: "reprise: " + text + "\n"}
+	line := record.Line{Place: at, Stream: record.Stderr, Text: remarkPrefix + text + "\n"}
 	t.write(line.Stream, []byte(line.Text))
 	return line
 }

@@ -91,6 +91,14 @@ def test_a_session_with_other_needs_borrows_nothing(scripts, go_on):
     assert go_on(scripts.run(source, "--", "alpha").job, "--", "beta").output() == "beta\n"
 
 
+def test_the_wait_that_a_script_failed_of_is_not_borrowed(scripts, go_on):
+    source = """
+        import sys
+        print(client.submit(source="def main(args):\\n  sleep(1)\\n  return 5").result(timeout=float(sys.argv[1])))
+    """
+    assert go_on(scripts.run(source, "--", 0).job, "--", 50).output() == "5\n"
+
+
 NEEDS = """
 def work():
     window = book("quantum", 2, needs = {"providers": ["%s"]})

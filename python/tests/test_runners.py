@@ -159,6 +159,8 @@ for method, request in [
         ("import time\ntime.sleep(600)", {"time": 1}, "time limit of 1s"),
         ("import os\nos.kill(os.getpid(), 9)", {}, "5 times in a row"),
         ("raise ValueError('no')", {}, "ValueError: no"),
+        ("raise SystemExit(139)", {}, "exited with status 139"),
+        ("import os\nos._exit(137)", {}, "exited with status 137"),
     ],
 )
 def test_a_script_that_cannot_finish_fails_and_says_why(submit, source, options, error):
@@ -257,6 +259,19 @@ def test_an_input_takes_none_of_a_scripts_memory(submit, tmp_path):
     job = submit(source, inputs=[tmp_path / "large"], memory=100)
     job.result(PATIENCE_S)
     assert job.outputs.files["copy"].sha256 == job.script().files[1].sha256
+
+
+def test_a_mapped_input_takes_none_of_a_scripts_memory(submit, tmp_path):
+    (tmp_path / "large").write_bytes(b"x" * (150 << 20))
+    source = "import mmap, os, time\nheld = mmap.mmap(os.open('large', 0), 0, prot=1)\nheld.find(b'y'), time.sleep(0.5)"
+    submit(source, inputs=[tmp_path / "large"], memory=100).result(PATIENCE_S)
+
+
+def test_a_script_is_shared_as_it_is_submitted(submit):
+    status = submit("", shared_with=["noor"], readable_by=["ada", "li"], group="fits", on_fault="abort").wait(
+        PATIENCE_S
+    )
+    assert (status.shared_with, status.readable_by) == (("noor",), ("ada", "li"))
 
 
 def test_a_script_gets_no_more_processor_time_than_its_cores(submit):

@@ -126,3 +126,32 @@ def test_a_pool_asks_and_draws_the_same_with_any_number_of_workers(scripts, clie
     """)
     assert first.lines == last.lines and len(set(" ".join(last.lines).split())) == 14 * 5
     assert len(angles(client, first.job)) == 14
+
+
+def test_a_seed_that_a_skipped_step_set_holds_for_a_pool(scripts):
+    first, last = scripts.to_the_end("""
+        import multiprocessing, random, numpy as np
+        def draw(n): return random.random(), np.random.random()
+        reprise.step(lambda: [random.seed(1), np.random.seed(2)])()
+        with multiprocessing.Pool(2) as pool: print(pool.map(draw, range(3)))
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines
+
+
+def test_tasks_that_only_read_a_generator_see_it_as_the_script_left_it(scripts):
+    run = scripts.run("""
+        import copy, functools, multiprocessing, random, numpy as np
+        base = np.random.PCG64(4)
+        noise, plain, once, drawn = (each(5) for each in [np.random.default_rng, random.Random] * 2)
+        disorder = functools.cache(lambda: once.normal())
+        def read(n):
+            own = np.random.Generator(base.jumped(n)), copy.deepcopy(noise), copy.deepcopy(plain)
+            return [each.random() for each in own], drawn.random()
+        def shared(n): return disorder()
+        with multiprocessing.Pool(2) as pool: pooled, common = pool.map(read, range(4)), pool.map(shared, range(4), 1)
+        for found in pooled, reprise.map(read, range(4)):
+            print([each[0] for each in found] == [read(n)[0] for n in range(4)], len({each[1] for each in found}))
+        print(common == [disorder()] * 4)
+    """)
+    assert run.lines == ["True 4", "True 4", "True"], run.stderr

@@ -69,3 +69,47 @@ def test_a_skipped_step_leaves_its_files(scripts: Scripts, tmp_path, moves):
     last = scripts.resume(first.job, folder=tmp_path if moves else None)
     assert len(first.lines) == 3 and first.lines == last.lines
     assert len(list(scripts.notes.glob("ran *"))) == 2
+
+
+def test_a_step_that_tells_how_long_the_script_has_run_is_skipped(scripts):
+    first, last = scripts.to_the_end("""
+        import time
+        START = time.time()
+        def main(began):
+            @reprise.step
+            def read(): return print(time.time() - START, time.perf_counter() - began) or os.urandom(4)
+            print(read())
+        main(time.perf_counter()), client.devices(), crash()
+    """)
+    assert first.lines == last.lines
+
+
+def test_a_skipped_steps_exception_has_its_cause(scripts):
+    first, last = scripts.to_the_end("""
+        @reprise.step
+        def fail(cause):
+            try: 1 / 0
+            except ZeroDivisionError: raise ValueError(os.urandom(4)) from cause
+        for cause in None, KeyError("k"):
+            try: fail(cause and KeyError)
+            except ValueError as error: print(error, repr(error.__cause__), repr(error.__context__))
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines and "KeyError() ZeroDivisionError" in last.lines[1]
+
+
+def test_a_helpers_call_is_not_used_if_a_cache_held_another_value_there(scripts):
+    run = scripts.run("""
+        import functools
+        from reprise._script import host, steps
+        gain, call = functools.cache(lambda: pathlib.Path("gain").read_text()), lambda: gain()
+        pathlib.Path("gain").write_text("1"), gain()
+        host.SETTING["helps"] = True
+        helped, offer = steps._Call(call, (), {}), {}
+        helped.ask = lambda body: offer.update(body)
+        helped.compute()
+        for value in "12":
+            gain.cache_clear(), pathlib.Path("gain").write_text(value), gain()
+            print(repr(steps._Call(call, (), {}).differs_from_helpers(offer)))
+    """)
+    assert run.lines == ["''", "'the cache of <lambda> differs'"], run.stderr

@@ -231,3 +231,48 @@ def test_qiskits_passes_states_and_parameters_repeat(scripts):
         client.devices(), crash()
         """,
     )
+
+
+RACING = """
+import asyncio, concurrent.futures as futures, multiprocessing, threading, time
+def work(n):
+    time.sleep(os.urandom(1)[0] / 20000)
+    return n
+def connect(): own.session = reprise.connect().session("alpha/q0", idle=0.05)
+def measure(theta):
+    hasattr(own, "session") or connect()
+    return own.session.run(RABI, {"theta": work(theta)}, shots=9).counts.get("1", 0)
+own, found, session = threading.local(), [], client.session("alpha/q1")
+"""
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        """
+with multiprocessing.Pool(4) as pool:
+    def follow(n): found.append(n), n < 8 and pool.apply_async(work, [n + 8], callback=follow)
+    for n in range(8): pool.apply_async(work, [n], callback=follow)
+    pool.map_async(work, range(4), callback=found.append).get()
+    while len(found) < 17: time.sleep(0.01)
+with futures.ThreadPoolExecutor(4) as pool:
+    for n in range(12): pool.submit(work, n).add_done_callback(lambda done: found.append(done.result()))
+""",
+        """
+async def tune(theta):
+    for _ in range(4):
+        theta += await asyncio.to_thread(lambda: session.run(RABI, {"theta": work(theta)}).counts.get("1", 0) / 1e4)
+        found.append(theta)
+async def main(): await asyncio.gather(*map(tune, (1, 2, 3)))
+asyncio.run(main())
+""",
+        """
+with multiprocessing.Pool(2 + (notes / "once").exists(), connect) as pool: found += pool.map(measure, range(8), 1)
+with futures.ThreadPoolExecutor(2 + (notes / "once").exists()) as pool: found += pool.map(measure, range(8, 16))
+""",
+    ],
+    ids=["callbacks", "asyncio", "workers' sessions"],
+)
+def test_a_script_whose_tasks_race_is_resumed(scripts, source):
+    first, last = scripts.to_the_end(RACING + source + "print(found), client.devices(), crash()")
+    assert first.lines == last.lines != []

@@ -48,10 +48,10 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		}
 		files, left := s.scratchKilobytes(all), s.MemoryMiB<<10-asked.bytes.Load()>>10
 		if resident += files; resident > left {
-			// This is slower to read, but counts a page once however many processes share it.
-			resident, _ = kilobytes(all, "smaps_rollup", "Pss:")
+			// This is slower to read, but counts a page once however many processes share it, and none that the kernel can read again from a file.
+			resident, _ = kilobytes(all, "smaps_rollup", "Pss_Anon:")
 			mapped, _ := kilobytes(all, "smaps_rollup", "Pss_Shmem:")
-			resident += max(files-mapped, 0)
+			resident += max(files, mapped)
 		}
 		switch {
 		case len(all) > maxProcesses:
@@ -119,13 +119,16 @@ func procFile(names ...string) string {
 	return string(text)
 }
 
+// ofStatus has the field of a process's status that bounds each other.
+var ofStatus = map[string]string{"VmRSS:": "VmRSS:", "Pss_Anon:": "RssAnon:", "Pss_Shmem:": "RssShmem:"}
+
 // kilobytes sums a field of a file of each process, and says whether such a file shows one as stopped.
 func kilobytes(processes []string, file, field string) (sum int64, stopped bool) {
 	for _, pid := range processes {
 		text := procFile(pid, file)
 		_, rest, found := strings.Cut(text, "\n"+field)
 		if !found { // A process can hide its maps, but not its status.
-			_, rest, _ = strings.Cut(procFile(pid, "status"), "\nVmRSS:")
+			_, rest, _ = strings.Cut(procFile(pid, "status"), "\n"+ofStatus[field])
 		}
 		var size int64
 		_, _ = fmt.Sscan(rest, &size) // One that has ended has none.

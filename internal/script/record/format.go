@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
@@ -214,6 +215,8 @@ type Entry struct {
 	File *File `json:"file,omitempty"`
 	// Borrowed says that the answer, or the outcomes, are those of the job that this one continues.
 	Borrowed bool `json:"borrowed,omitempty"`
+	// Elapsed is how long the job's incarnations had run when it was logged.
+	Elapsed time.Duration `json:"-"`
 }
 
 // Files returns those that the entry names. With the manifest's, they are all that a job has.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -31,6 +32,9 @@ type Record struct {
 	// logged has the files of format 1, by hash.
 	logged   map[string][]byte
 	arriving loggedFile
+	// elapsed is how long the script had run by the time of its latest telemetry.
+	elapsed time.Duration
+	latest  time.Time
 }
 
 // New returns an empty record of a script's job, for Add to fill.
@@ -82,6 +86,7 @@ func (r *Record) Add(blocks ...*reprisev1.Block) error {
 			if sent := each.GetSent(); sent.GetPayload() != nil {
 				r.Replies[sent.Tag] = append(r.Replies[sent.Tag], sent.Payload.GetJson())
 			} else if telemetry := each.GetTelemetry(); telemetry != nil {
+				r.pass(block.Time.AsTime(), telemetry.Name)
 				if err := r.addTelemetry(telemetry.Name, telemetry.Value); err != nil {
 					return fmt.Errorf("job %d has a %s in epoch %d that cannot be read: %w", r.Job.GetId(), telemetry.Name, block.Epoch, err)
 				}
@@ -89,6 +94,14 @@ func (r *Record) Add(blocks ...*reprisev1.Block) error {
 		}
 	}
 	return nil
+}
+
+// pass leaves out the time before a start.
+func (r *Record) pass(now time.Time, name string) {
+	if len(r.States) > 0 && name != StateName {
+		r.elapsed += now.Sub(r.latest)
+	}
+	r.latest = now
 }
 
 func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
@@ -99,7 +112,9 @@ func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
 	case EnvironmentName:
 		return appendJSON(&r.Environments, text)
 	case EntryName:
-		return appendJSON(&r.Entries, text)
+		err := appendJSON(&r.Entries, text)
+		r.Entries[len(r.Entries)-1].Elapsed = r.elapsed
+		return err
 	case OutputName:
 		return appendJSON(&r.Output, text)
 	case EndName:

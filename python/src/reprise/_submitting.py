@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypedDict
+from typing import Any, Literal, TypedDict
 
 from ._amending import Tags, texts_of
 from ._script import host
@@ -26,6 +26,10 @@ class CommonOptions(TypedDict, total=False):
     tags: Tags
     after: Job | int | Sequence[Job | int]
     after_any: bool
+    on_fault: Literal["retry", "abort", "abort_owner"]
+    group: str
+    shared_with: Sequence[str]
+    readable_by: Sequence[str]
 
 
 def ids_of(jobs: Job | int | Sequence[Job | int]) -> list[int]:
@@ -49,16 +53,22 @@ class ScriptOptions(CommonOptions, RunnerOptions, total=False):
     request_id: str
 
 
+_READERS = {"shared_with": "share", "readable_by": "readable-by"}
+
+
+def _listed(given: Any) -> Any:
+    return [given] if isinstance(given, str | os.PathLike) else given
+
+
 def _flags(options: Mapping[str, Any]) -> list[str]:
     if unknown := options.keys() - ScriptOptions.__optional_keys__:
         raise TypeError(f"submit_script() got an unexpected keyword argument {min(unknown)!r}")
-    inputs: Sequence[object] = options.get("inputs", ())
-    named = {name: value for name, value in options.items() if name not in ("inputs", "tags", "after")}
+    named = {name: value for name, value in options.items() if name not in ("inputs", "tags", "after", *_READERS)}
     if "time" in options:
         named["time"] = f"{seconds_of(options['time']):f}s"
-    paths = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
     return [
-        *(f"--input={path}" for path in paths),
+        *(f"--input={path}" for path in _listed(options.get("inputs", ()))),
+        *(f"--{flag}={each}" for name, flag in _READERS.items() for each in _listed(options.get(name, ()))),
         *(f"--after={job}" for job in ids_of(options.get("after", ()))),
         *(f"--tag={name}={text}" for name, text in texts_of(options.get("tags") or ()).items()),
         *(f"--{name.replace('_', '-')}={value}" for name, value in named.items()),

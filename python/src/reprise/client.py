@@ -10,7 +10,7 @@ from datetime import datetime
 from importlib.resources import files
 from itertools import count
 from pathlib import Path
-from typing import Any, Literal, Self, Unpack
+from typing import Any, Self, Unpack
 
 from ._amending import texts_of
 from ._bookings import OwnBookings, booking_rules
@@ -50,16 +50,12 @@ class JobOptions(CommonOptions, total=False):
     """The fields of the API's JobSpec."""
 
     parts: int
-    on_fault: Literal["retry", "abort", "abort_owner"]
-    group: str
     serves: str
     allow: Sequence[str]
     links: Sequence[str]
     replaces: int
     spare_time: bool
     no_freed_time: bool
-    shared_with: Sequence[str]
-    readable_by: Sequence[str]
     millicores: int
     memory_mib: int
 

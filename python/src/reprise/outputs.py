@@ -16,11 +16,12 @@ from typing import IO, Any
 from ._wire import Json, decode_payload, encode_json
 
 
-def write_value(value: Any, file: IO[bytes]) -> str:
-    """Returns the kind by which the file is read back."""
+def write_value(value: Any, file: IO[bytes], *, whole: bool = True) -> str:
+    """Returns the kind by which the file is read back. A value that must be ``whole`` is otherwise refused."""
     numpy = sys.modules.get("numpy")
     if numpy and isinstance(value, numpy.ndarray):
-        _check_bare(value)
+        if whole:
+            _check_bare(value)
         numpy.save(file, value, allow_pickle=False)
         return "array"
     if isinstance(value, str):
@@ -35,7 +36,8 @@ def write_value(value: Any, file: IO[bytes]) -> str:
         return _copy_whole(value, file)
     else:
         text = encode_json(value, allow_nan=True)
-        _check_json(value)
+        if whole:
+            _check_json(value)
         file.write(text.encode())
         return "json"
     return "bytes"

@@ -74,6 +74,8 @@ def tag(tags: Tags = (), /, **more: object) -> None:
 
 def _name_of(path: Path) -> str:
     """A file is named by its path from the working folder or the script's, or else by its last part."""
+    if 0 < host.FORMAT < 3:
+        return path.name if path.is_absolute() or ".." in path.parts else str(path)
     whole, name = path.parent.resolve() / path.name, path
     if path.is_absolute() or ".." in path.parts:
         homes = (Path.cwd(), Path(sys.argv[0]).parent.resolve())
@@ -105,7 +107,7 @@ def save(name: str | os.PathLike[str], value: object = ...) -> None:
         flush_writers(source)
     if host.SETTING:
         with source.open("rb") if source else tempfile.TemporaryFile() as file:
-            kind, strand = "bytes" if source else write_value(value, file), host.strand()
+            kind, strand = "bytes" if source else write_value(value, file, whole=host.FORMAT >= 3), host.strand()
             file.flush()
             host.ask("save", name, (f"{strand.name}/save", strand.next("save")), name=name, body=kind, file=file)
     elif not source or source.resolve() != Path(name).resolve():

@@ -11,6 +11,7 @@ from types import FrameType
 from typing import Any
 
 from . import generators, host
+from .generators import seeded
 from .hooks import when_imported, wrap
 from .strands import MAIN, POOL, Strand, here
 
@@ -24,8 +25,6 @@ _COMPILED = {
 
 _globals_name = MAIN
 _workers_seeds: set[int] = set()
-seeded: set[str] = set()
-"""Names the global generators that the script has seeded itself."""
 loading: Strand | None = None
 """Names the seeds of a spawned process while it imports the script, and so has no strand."""
 

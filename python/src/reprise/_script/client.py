@@ -16,6 +16,7 @@ from ..studies import Array
 from . import host
 from .jobs import ScriptJob, ScriptTransport
 from .sessions import ScriptSession, SessionJob
+from .strands import MAIN, POOL, SHARED, entered
 
 # These change nothing in what a session does or who pays for it.
 _HARMLESS_OPTIONS = ("name", "tags", "seed", "millicores", "memory_mib")
@@ -57,6 +58,13 @@ class ScriptClient(Client):
     def _recipe(self) -> Recipe:
         return ScriptClient, ()
 
+    def _target(self, device: str) -> dict[str, str]:
+        """A pool's workers and their tasks share one look at the device, as their number of sessions varies."""
+        strand = host.strand()
+        is_workers = host.FORMAT >= 3 and (strand.is_task or strand.name.rpartition("/")[2].startswith(POOL))
+        with entered(f"{MAIN}/{SHARED}domain.{host.digest(device).hex()[:16]}" if is_workers else None):
+            return super()._target(device)
+
     def _start_sessions(self, args: Json, options: Mapping[str, Any]) -> list[Session]:
         for name, value in options.items():
             _check_option(name, value)
@@ -64,7 +72,10 @@ class ScriptClient(Client):
             tag_job(tags)
         targets = args.get("together", [args])
         host.check_fits(args)
-        tag = host.ask("open", _identity(args), body=args).tag
+        strand = host.strand()
+        # Only the first task that a worker takes may open one, so it shifts none of the task's other requests.
+        place = (f"{strand.name}/{POOL}open", strand.next("open")) if strand.is_task and host.FORMAT >= 3 else None
+        tag = host.ask("open", _identity(args), place, body=args).tag
         job = SessionJob(self._transport, tag, len(targets))
         sessions = [ScriptSession(self._transport, job, args, key, tag) for key in range(len(targets))]
         if args.get(_MARK):

@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from typing import Any
 
-from . import host
+from . import callbacks, host
 from .hooks import when_imported, wrap
 from .strands import here
 
 _Call = Callable[..., Any]
+_MAX_NAMES = 1000
 
 
 def _chosen(choose: Callable[[], list[str]], exists: Callable[[str], bool]) -> list[str]:
@@ -73,6 +74,7 @@ class _Unordered(Iterator[Any]):
         """Each of the ``numbered`` is a chunk's number, with whether it succeeded and its results or its exception."""
         self._numbered = numbered
         self._finished: dict[str, tuple[bool, Any]] = {}
+        self._names: deque[str] = deque()
         self._results: deque[Any] = deque()
 
     def _receive(self, timeout: float | None) -> None:
@@ -83,7 +85,10 @@ class _Unordered(Iterator[Any]):
         with suppress(multiprocessing.TimeoutError):
             if not self._finished:
                 self._receive(timeout)
-        return list(self._finished)[:1]
+        with suppress(multiprocessing.TimeoutError, StopIteration):
+            while len(self._finished) < _MAX_NAMES:
+                self._receive(0)
+        return list(self._finished)[:_MAX_NAMES]
 
     def _awaited(self, name: str) -> bool:
         """Waits for a chunk, and says whether there is one of that name."""
@@ -94,9 +99,10 @@ class _Unordered(Iterator[Any]):
 
     def next(self, timeout: float | None = None) -> Any:
         if not self._results:
-            if not (names := _chosen(lambda: self._first(timeout), self._awaited)):
+            self._names = self._names or deque(_chosen(lambda: self._first(timeout), self._awaited))
+            if not self._names:
                 raise multiprocessing.TimeoutError
-            succeeded, value = self._finished.pop(names[0])
+            succeeded, value = self._finished.pop(self._names.popleft())
             if not succeeded:
                 raise value
             self._results.extend(value)
@@ -125,6 +131,7 @@ def change_pool(module: Any) -> None:
 def _change(module: Any) -> None:
     wrap(module, "as_completed", _as_completed)
     wrap(module, "wait", _wait)
+    callbacks.change_futures(module)
     # A set of them would otherwise be in the order of their addresses.
     module.Future.__hash__ = lambda future: hash(getattr(future, "_strand", id(future)))
 

@@ -21,6 +21,10 @@ SPLITS = "_reprise_splits"
 SEED = "_reprise_seed"
 """Has its seed, unless the script gave that."""
 
+GLOBALS = {"random": ("random", "_inst"), "numpy": ("numpy.random.mtrand", "_rand")}
+seeded: set[str] = set()
+"""Names the global generators that the script has seeded itself, which is part of their state."""
+
 _searched: set[str] = set()
 _holders: list[tuple[str, str]] = []
 """Has the module and the variable of each generator in the libraries that have been searched."""
@@ -70,14 +74,23 @@ def of_libraries() -> dict[str, Any]:
     return {key: each for whole in held if is_generator(whole[1]) for key, each in members(*whole)}
 
 
+def _global_names(generator: Any) -> set[str]:
+    return {name for name, (module, variable) in GLOBALS.items() if variables_of(module).get(variable) is generator}
+
+
+def _restore_seeded(generator: Any, was_seeded: bool) -> None:
+    (seeded.update if was_seeded else seeded.difference_update)(_global_names(generator))
+
+
 def state(generator: Any) -> bytes:
     """Equal bytes mean an equal state."""
     found: object = None
     match _kind(generator):
         case "Random":
-            found = generator.getstate(), vars(generator).get(SPLITS, 0)
+            found = generator.getstate(), vars(generator).get(SPLITS, 0), bool(seeded & _global_names(generator))
         case "RandomState":
-            found = {key: each for key, each in generator.get_state(legacy=False).items() if "gauss" in key}
+            spare = {key: each for key, each in generator.get_state(legacy=False).items() if "gauss" in key}
+            found = spare, bool(seeded & _global_names(generator))
         case "BitGenerator":
             found = generator.state
         case "SeedSequence":
@@ -101,8 +114,10 @@ def restore(generator: Any, saved: bytes) -> None:
         case "Random":
             generator.setstate(found[0])
             vars(generator)[SPLITS] = found[1]
+            _restore_seeded(generator, found[2])
         case "RandomState":
-            generator.set_state(generator.get_state(legacy=False) | found)
+            generator.set_state(generator.get_state(legacy=False) | found[0])
+            _restore_seeded(generator, found[1])
         case "BitGenerator":
             generator.state = found
         case "SeedSequence":

@@ -5,10 +5,12 @@ import platform
 import sys
 import traceback
 import types
+from collections.abc import Callable
 from pathlib import Path
 
 from .._farewell import error_text
 from . import contents, host
+from .hooks import wrap
 from .outside import packages
 from .strands import MAIN, Strand, here
 from .tasks import install
@@ -29,6 +31,17 @@ def main() -> None:
     contents.homes[:] = str(path.parent), str(Path.cwd())
     here.strand = Strand(MAIN)
     install()
+
+    def announce(status: object) -> None:
+        """A sandbox reports a signal as a status."""
+        if isinstance(status, int) and status & 0x80 and os.getpid() == pid:
+            host.tell("exits", has=status & 0xFF)
+
+    def leave(end: Callable[[int], None], status: int) -> None:
+        announce(status)
+        end(status)
+
+    wrap(os, "_exit", leave)
     script = sys.modules["__main__"] = sys.modules["__mp_main__"] = types.ModuleType("__main__")
     script.__file__ = str(path)
     try:
@@ -36,6 +49,7 @@ def main() -> None:
     except SystemExit as ending:
         if not isinstance(ending.code, int | None) and os.getpid() == pid:
             host.tell("raised", body={"error": error_text(ending)})
+        announce(ending.code)
         raise
     except BaseException as error:
         error.__traceback__ = error.__traceback__ and error.__traceback__.tb_next

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from itertools import pairwise
 from typing import Any
 
-from . import format2, generators, host, steps
+from . import copies, format2, generators, host, steps
 from .output import printing_as
 from .reach import Reach
 
@@ -25,13 +25,15 @@ class _Map:
             __import__("numpy.random")
         self._function, self._calls = function, calls
         reach = Reach(function)
-        self._common = [*reach.generators.values()]
+        self._common = [*copies.drawn_from(reach).values()]
+        self._copies = copies.makes_copies(reach)
         self._given: list[list[Any]] = []
         self.obstacle = reach.hidden and f"{reach.hidden} cannot be compared"
         """Says why no helper's work could be used."""
         for args in calls:
             given = Reach(None, args)
-            self._given.append([*given.generators.values()])
+            given.words |= reach.words
+            self._given.append([*copies.drawn_from(given).values()])
             self.obstacle = self.obstacle or (given.hidden and f"{given.hidden} cannot be compared")
         self._users = Counter(each for given in self._given for each in set(map(id, given)))
         if not all(generators.can_split(each) for n in range(len(calls)) for each in self._shared(n)):
@@ -49,8 +51,8 @@ class _Map:
         found = {id(each): each for each in (*generators.of_libraries().values(), *self._shared(n))}
         shared = list(filter(generators.can_split, found.values()))
         before = list(map(generators.state, shared))
-        for each in shared:
-            generators.reseed(each, host.digest(f"{n} {generators.digest(each).hex()}"))
+        for each, outer in zip(shared, before, strict=True):
+            copies.reseed(each, host.digest(f"{n} {generators.digest(each).hex()}"), outer if self._copies else None)
         seeded = list(map(generators.state, shared))
         try:
             yield
@@ -59,6 +61,7 @@ class _Map:
                 if generators.state(each) != inner:
                     self._drawn[id(each)] = each
                 generators.restore(each, outer)
+                copies.forget(each)
 
     def call(self, n: int) -> Any:
         with self._drawing_apart(n):

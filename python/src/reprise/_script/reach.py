@@ -5,8 +5,10 @@ import functools
 import gc
 import hashlib
 import importlib.util
+import inspect
 import io
 import marshal
+import re
 import sys
 from collections import deque
 from collections.abc import Mapping, Sequence
@@ -34,13 +36,23 @@ _UNBOUNDED = {
     ("sys", "modules"),
 }
 _UNBOUNDED_WORDS = {"__subclasses__", "__globals__", "__closure__", "f_globals", "f_locals", "get_objects", "getmodule"}
+_CLOCK = re.compile(r"(time\.)?(time|perf_counter|monotonic|process_time)(_ns)?|datetime\.now")
 _GLOBAL_OPS = ("LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL", "DELETE_GLOBAL")
 
 
 class Reach:
     """Is equal in two processes only if a call would do the same in both, but for what it reads outside Python."""
 
-    def __init__(self, function: Any, args: Sequence[Any] = (), keywords: Mapping[str, Any] | None = None) -> None:
+    def __init__(
+        self,
+        function: Any,
+        args: Sequence[Any] = (),
+        keywords: Mapping[str, Any] | None = None,
+        *,
+        in_constants: bool = True,
+    ) -> None:
+        """Unless it goes ``in_constants``, it leaves out the code of cached functions that take no arguments."""
+        self._in_constants = in_constants
         self.parts: dict[str, str] = {}
         """Has a hash of the code, and of each argument and variable. A generator's state is no part of it."""
         self.values: dict[str, Any] = {}
@@ -48,8 +60,10 @@ class Reach:
         """Each key begins with that of the part in which it was met."""
         self.symbols: dict[Any, str] = {}
         """Has a key for each of Qiskit's parameters, whose own ids are random."""
-        self.marks: dict[str, object] = {}
-        """Has what a call may change but does not depend on: what caches hold, and how far files are written."""
+        self.caches: dict[str, str] = {}
+        """Has a hash of what each of the script's caches holds."""
+        self.positions: dict[str, object] = {}
+        """Says how far its open files are written."""
         self.borrowed: dict[str, Any] = {}
         """Has the libraries' variables that the code names."""
         self.logs: list[Any] = []
@@ -127,7 +141,7 @@ class Reach:
         if "a" in getattr(file, "mode", "") and isinstance(file.name, str):
             self.logs.append(file)
         else:
-            self.marks[self._part] = self.marks.get(self._part), file.tell()
+            self.positions[self._part] = self.positions.get(self._part), file.tell()
 
     def _unordered(self, values: Any) -> list[bytes]:
         """The order of a set of objects follows their addresses, and so cannot name their generators."""
@@ -156,11 +170,11 @@ class Reach:
                 hashes.append(self._walk(held))
         if is_own_module(cached.__module__):
             name = f"the cache of {function.__qualname__}"
-            self.marks[name] = self.marks.get(name), sorted(hashes)
+            self.caches[name] = _hash(self.caches.get(name, "").encode(), *sorted(hashes)).hex()[:20]
         self._part, self._met = outer
         if len(self.generators) > known and cached.cache_info().maxsize and cached.cache_info().currsize > 1:
             self.hidden = self.hidden or "a cache of generators"  # Each use changes their order.
-        return function
+        return function if self._in_constants or inspect.signature(function).parameters else None
 
     def _module(self, module: ModuleType) -> str:
         if is_own_module(module.__name__):
@@ -185,7 +199,8 @@ class Reach:
             return found
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             with suppress(ValueError):  # It has no value yet.
-                self._variable(cell, code.co_name, name, cell.cell_contents)
+                if not is_own or name not in _read(code).starts:
+                    self._variable(cell, code.co_name, name, cell.cell_contents)
         found += [function.__defaults__, function.__kwdefaults__]
         if not is_own:
             return found
@@ -250,13 +265,20 @@ class _Reading:
         self.chains: list[tuple[str, ...]] = []
         """Has each global name with the attributes that follow it."""
         self.imports: list[str] = []
+        self._mentions: dict[str, set[bool]] = {}
         self.digest = self._take(code)
+        self.starts = {name for name, each in self._mentions.items() if each == {True}}
+        """Has the variables that it only subtracts from the clock. That does not repeat, whatever they are."""
 
     def _take(self, code: CodeType) -> bytes:
         steps, in_chain = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"], False
         self.words |= {each.argval for each in steps if isinstance(each.argval, str)}
         for n, each in enumerate(steps):
-            if in_chain and each.opname in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR", "DELETE_ATTR"):
+            if each.opname.endswith("_DEREF"):
+                self._mentions.setdefault(each.argval, set()).add(_is_start(steps, n))
+            if each.opname == "LOAD_GLOBAL" and _is_start(steps, n):
+                in_chain = False
+            elif in_chain and each.opname in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR", "DELETE_ATTR"):
                 self.chains[-1] += (each.argval,)
             elif in_chain := each.opname in _GLOBAL_OPS:
                 self.chains.append((each.argval,))
@@ -266,6 +288,17 @@ class _Reading:
             self._take(each) if isinstance(each, CodeType) else ascii(each).encode() for each in code.co_consts
         )
         return _hash(code.co_code, ascii(code.co_names).encode(), *constants)
+
+
+def _is_start(steps: list[dis.Instruction], n: int) -> bool:
+    """Says whether a variable is read as in ``time.time() - START``."""
+    if not steps[n].opname.startswith("LOAD") or (steps[n - 1].opname, steps[n - 1].arg) != ("CALL", 0):
+        return False
+    loads = [each for each in steps[max(n - 5, 0) : n - 1] if each.opname not in ("PUSH_NULL", "PRECALL")]
+    if not loads or (steps[n + 1].opname, steps[n + 1].argrepr) != ("BINARY_OP", "-"):
+        return False
+    is_global = loads[-1].opname == "LOAD_GLOBAL"
+    return bool(_CLOCK.fullmatch(".".join(str(each.argval) for each in loads[-1 if is_global else -2 :])))
 
 
 _read = functools.lru_cache(4096)(_Reading)

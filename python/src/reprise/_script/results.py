@@ -38,3 +38,21 @@ class Unpickler(pickle.Unpickler):
         if (module, name) == (__name__, _shared.__name__):
             return self._shared.__getitem__
         return super().find_class(module, name)
+
+
+Links = list[tuple[BaseException, BaseException | None, BaseException | None, bool]]
+
+
+def links_of(error: BaseException) -> Links:
+    """Lists an exception and all that led to it, each with its cause and its context, which pickle leaves out."""
+    errors = [error]
+    for each in errors:
+        for link in each.__cause__, each.__context__:
+            errors += [link] if link is not None and link not in errors else []
+    return [(each, each.__cause__, each.__context__, each.__suppress_context__) for each in errors]
+
+
+def raised(links: Links) -> BaseException:
+    for each, cause, context, suppresses in links:
+        each.__cause__, each.__context__, each.__suppress_context__ = cause, context, suppresses
+    return links[0][0]

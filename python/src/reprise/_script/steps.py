@@ -53,7 +53,7 @@ class _Call:
       for those of its arguments, and ``chance`` for all;
     - ``holds``, the keys of the generators that are in its result;
     - ``wrote``, its changes of files;
-    - ``used``, what it took from a helper's machine;
+    - ``used``, what it took from a helper's machine, and what its ``caches`` held there;
     - ``again``, the reason why it can never be skipped;
     - ``value``, unless that is in a file: its result or what it ``raised``, its generators' states, and what it wrote.
     """
@@ -106,6 +106,8 @@ class _Call:
             return difference
         if self._chance(sorted({*self._reach.generators, *saved.get("drew", ())})) != saved.get("chance", ""):
             return "its generators differ"
+        if names := _changes(saved.get("caches", {}), self._reach.caches):
+            return f"{_named(names)} differs"
         if name := writes.lacking(saved.get("wrote", ())):
             return f"it writes {name}"
         thing = outside.difference(saved["used"])
@@ -125,7 +127,9 @@ class _Call:
         for key, state in states.items():
             generators.restore(self._generators[key], state)
         if lines := saved.answer.get("raised"):
-            raise result from RuntimeError(f"the step raised this when it ran:\n{lines}")
+            error = results.raised(result)
+            error.__context__ = error.__context__ or RuntimeError(f"the step raised this when it ran:\n{lines}")
+            raise error
         return result
 
     def compute(self, saved: host.Asked | None = None) -> Any:
@@ -142,7 +146,7 @@ class _Call:
             ):
                 held, raised = [self._function(*self._args, **self._keywords)], None
         except Exception as error:
-            held, raised = [error], error
+            held, raised = [results.links_of(error)], error
         is_alone = is_alone and threading.active_count() == 1
         answer, states = self._effects(before, traces, is_alone=is_alone)
         wrote, kept = watch.effects(is_alone=is_alone and not _is_child())
@@ -151,13 +155,17 @@ class _Call:
             return self.take(saved, has_run=True)
         if raised is not None:
             with suppress(Exception):  # A resume runs the step again if its exception cannot be made again.
-                if _text_of(pickle.loads(pickle.dumps(raised))) == _text_of(raised):
+                if _text_of(pickle.loads(pickle.dumps(held[0]))) == _text_of(held[0]):
                     lines = "".join(traceback.format_exception(raised))[-4096:].encode(errors="replace").decode()
                     self._save(held, (states, kept), answer | {"raised": lines})
             raise raised
         if helps:
             keys = sorted({*self._reach.generators, *states})
-            answer |= {"used": used, "chance": _joined(digests.get(key, b"") for key in keys)}
+            answer |= {
+                "used": used,
+                "caches": self._reach.caches,
+                "chance": _joined(digests.get(key, b"") for key in keys),
+            }
         if why := answer.get("again") or ("changed" in answer and f"it changes {_named(answer['changed'])}"):
             host.tell("note", name=f"A resume would run step {self.name} again, as {why}.")
         return self._save(held, (states, kept), answer)
@@ -222,8 +230,8 @@ def _named(keys: Iterable[str]) -> str:
     return min(keys).removeprefix("__main__.")
 
 
-def _text_of(error: BaseException) -> list[str]:
-    return traceback.format_exception_only(error)
+def _text_of(links: results.Links) -> list[list[str]]:
+    return [traceback.format_exception_only(error) for error, *_ in links]
 
 
 def _joined(digests: Iterable[bytes]) -> str:

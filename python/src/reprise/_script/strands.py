@@ -10,7 +10,7 @@ from contextlib import contextmanager
 MAIN = "main"
 # As sharedMark in internal/script.
 SHARED = "shared:"
-# It is in the names of a pool's own threads and processes.
+# It is in the names of a pool's own threads and processes, as poolMark in internal/script.
 POOL = "pool:"
 _MAX_KIND, _MAX_NAME = 40, 200
 
@@ -18,9 +18,11 @@ _MAX_KIND, _MAX_NAME = 40, 200
 class Strand:
     """A stretch of a script that makes its requests in one order."""
 
-    def __init__(self, name: str, line: str = "") -> None:
+    def __init__(self, name: str, line: str = "", *, is_task: bool = False) -> None:
         self.name, self.line = name, line
         """Where the script started it."""
+        self.is_task = is_task
+        """Says that a pool's worker runs it, which may keep what it opens for its later tasks."""
         self._counts: Counter[str] = Counter()
 
     def next(self, what: str) -> int:
@@ -45,9 +47,9 @@ here = _Here()
 
 
 @contextmanager
-def entered(name: str | None, line: str = "") -> Iterator[None]:
+def entered(name: str | None, line: str = "", *, is_task: bool = False) -> Iterator[None]:
     outer = here.strand
-    here.strand = Strand(name, line) if name else outer
+    here.strand = Strand(name, line, is_task=is_task) if name else outer
     try:
         yield
     finally:

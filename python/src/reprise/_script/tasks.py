@@ -6,16 +6,31 @@ import signal
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar, copy_context
 from dataclasses import dataclass, field, replace
 from functools import cache, partial
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from . import chance, contents, finishing, host, inputs, listing, output, outside, switches, transpiling, workers
+from . import (
+    callbacks,
+    chance,
+    contents,
+    finishing,
+    host,
+    inputs,
+    listing,
+    output,
+    outside,
+    switches,
+    transpiling,
+    workers,
+)
 from .hooks import when_imported, wrap
 from .strands import POOL, Strand, entered, here
 
 _Call = Callable[..., Any]
+_namer: ContextVar[tuple[Strand, Strand]] = ContextVar("namer")
 
 
 @dataclass
@@ -25,11 +40,12 @@ class _Task:
     line: str
     has_rivals: bool = False
     """Says that it may go to any of several workers."""
+    is_pools: bool = False
     pid: int = field(default_factory=os.getpid)
 
     def __call__(self, /, *args: Any, **keywords: Any) -> Any:
         install()
-        with entered(self.strand, self.line):
+        with entered(self.strand, self.line, is_task=self.is_pools):
             if os.getpid() != self.pid and self.has_rivals:
                 workers.begin_task(self.strand, self.call)
             elif os.getpid() != self.pid:
@@ -53,7 +69,22 @@ class _Chunk:
 
 
 def _task(call: _Call, kind: str, pool: object = None) -> _Call:
-    return _Task(here.strand.child(kind), call, host.line(), _has_rivals(pool)) if here.strand else call
+    if not here.strand:
+        return call
+    return _Task(_child(here.strand, kind), call, host.line(), _has_rivals(pool), pool is not None)
+
+
+def _child(strand: Strand, kind: str) -> str:
+    """Each of asyncio's tasks counts apart what it starts, since their turns follow timing."""
+    thread, namer = _namer.get((None, strand))
+    return (namer if thread is strand else strand).child(kind)
+
+
+def _create_task(create: _Call, loop: object, coro: object, **keywords: Any) -> Any:
+    if here.strand and keywords.get("context") is None:
+        keywords["context"] = copy_context()
+        keywords["context"].run(_namer.set, (here.strand, Strand(_child(here.strand, "task:"))))
+    return create(loop, coro, **keywords)
 
 
 def _has_rivals(pool: object) -> bool:
@@ -85,11 +116,11 @@ def _submit(submit: _Call, pool: object, call: _Call, /, *args: Any, **keywords:
     if here.strand and host.FORMAT >= 3 and isinstance(call, partial) and _name(call.func) == "_process_chunk":
         names = [here.strand.child("item:") for _ in args[0]]
         stem, _, first = names[0].rpartition(".")
-        whole = _Task(f"{stem}.", call.args[0], host.line(), _has_rivals(pool))
+        whole = _Task(f"{stem}.", call.args[0], host.line(), _has_rivals(pool), is_pools=True)
         return submit(pool, _Chunk(whole, int(first)), *args)
     future = submit(pool, task := _task(call, _name(call), pool), *args, **keywords)
     if isinstance(task, _Task):
-        future._strand = task.strand
+        future._strand, future._turns, future._callbacks = task.strand, callbacks.turns_in(pool), itertools.count()
     return future
 
 
@@ -102,7 +133,7 @@ def _map(generate: _Call, pool: object, job: int, call: _Call, items: object) ->
     tasks: Iterator[tuple[Any, ...]] = generate(pool, job, call, items)
     if not here.strand:
         return tasks
-    return _named(tasks, _Task(here.strand.child("map") + "/", call, host.line(), _has_rivals(pool)))
+    return _named(tasks, _Task(here.strand.child("map") + "/", call, host.line(), _has_rivals(pool), is_pools=True))
 
 
 def _named(tasks: Iterator[tuple[Any, ...]], whole: _Task) -> Iterator[tuple[Any, ...]]:
@@ -138,11 +169,17 @@ def _preparation(gather: _Call, name: str) -> Any:
 
 def _change_executor(module: Any) -> None:
     wrap(module.ProcessPoolExecutor, "__init__", _make_pool)
-    wrap(module.ProcessPoolExecutor, "submit", _submit)
+    _change_any_executor(module.ProcessPoolExecutor)
+
+
+def _change_any_executor(kind: type) -> None:
+    wrap(kind, "submit", _submit)
+    wrap(kind, "shutdown", callbacks.close)
 
 
 def _change_pool(module: Any) -> None:
     finishing.change_pool(module)
+    callbacks.change_pool(module)
     wrap(module.Pool, "__init__", _make_pool)
     wrap(module.Pool, "apply_async", _apply)
     wrap(module.Pool, "_guarded_task_generation", _map)
@@ -169,7 +206,7 @@ def install() -> None:
     wrap(threading.Thread, "start", _start)
     wrap(BaseProcess, "start", _start)
     wrap(os, "fork", _fork)
-    when_imported("concurrent.futures.thread", lambda module: wrap(module.ThreadPoolExecutor, "submit", _submit))
+    when_imported("concurrent.futures.thread", lambda module: _change_any_executor(module.ThreadPoolExecutor))
     when_imported("concurrent.futures.process", _change_executor)
     when_imported("multiprocessing.pool", _change_pool)
     if host.FORMAT >= 3:
@@ -177,4 +214,5 @@ def install() -> None:
         listing.install()
         outside.install()
         switches.install()
+        when_imported("asyncio.base_events", lambda module: wrap(module.BaseEventLoop, "create_task", _create_task))
         when_imported("multiprocessing.spawn", lambda module: wrap(module, "get_preparation_data", _preparation))

@@ -40,7 +40,7 @@ class Traces:
         seen: set[int] = set()
         self._objects = {part: list(_objects_in(value, seen)) for part, value in reach.values.items()}
         """Equal values need not be one object, whose later changes both would show."""
-        self._marks = dict(reach.marks)
+        self._marks: dict[str, object] = {**reach.caches, **reach.positions}
         for name, value in reach.borrowed.items():
             self._objects[name] = [value, *(value if isinstance(value, list) else ())]
             table = vars(value)["_data"] if value is os.environ else value

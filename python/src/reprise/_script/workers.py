@@ -6,34 +6,33 @@ from functools import partial
 from typing import Any
 
 from .._fork import PerProcess
-from . import chance, generators, host
+from . import chance, copies, generators, host
 from .reach import Reach
-
-_GLOBALS = {"random": ("random", "_inst"), "numpy": ("numpy.random.mtrand", "_rand")}
 
 
 class _Worker(PerProcess):
     def _enter_process(self) -> None:
         self._seeded: set[str] | None = None
-        self._functions: set[object] = set()
-        self._origins: dict[int, tuple[Any, str]] = {}
-        """Has each generator that tasks share, with what its seeds follow from: as a rule, its first state."""
+        self._functions: dict[object, bool] = {}
+        """Says of each whether it makes copies."""
+        self._origins: dict[int, tuple[Any, str, bytes]] = {}
+        """Has each generator that tasks share, with what its seeds follow from, and its first state."""
 
     def begin_task(self, name: str, function: Any) -> None:
         if self._seeded is None:
-            self._seeded = set(chance.seeded)
-            for module, variable in map(_GLOBALS.__getitem__, self._seeded):
+            self._seeded = set(generators.seeded)
+            for module, variable in map(generators.GLOBALS.__getitem__, self._seeded):
                 self._add(vars(sys.modules[module])[variable], variable, is_own=False)
         if (code := _code_of(function)) not in self._functions:
-            self._functions.add(code)
-            self._add_variables(Reach(function))
+            self._add_variables(reach := Reach(function, in_constants=False))
+            self._functions[code] = copies.makes_copies(reach)
         chance.seed_globals(name, but=self._seeded)
-        for generator, origin in self._origins.values():
-            generators.reseed(generator, host.digest(f"{origin} {name}"))
+        for generator, origin, first in self._origins.values():
+            copies.reseed(generator, host.digest(f"{origin} {name}"), first if self._functions[code] else None)
 
     def _add_variables(self, reach: Reach) -> None:
         """A variable with several generators, such as a list, is taken to have one for each task."""
-        wholes = {key: each for key, each in reach.generators.items() if "/" not in key.partition("#")[2]}
+        wholes = {key: each for key, each in copies.drawn_from(reach).items() if copies.is_whole(key)}
         counts = Counter(key.partition("#")[0] for key in wholes)
         everyones = set(map(id, generators.of_libraries().values()))
         for key, each in wholes.items():
@@ -46,7 +45,7 @@ class _Worker(PerProcess):
         for key, each in generators.members(name, generator):
             if id(each) not in self._origins:
                 origin = f"{host.SETTING['seed']} {key}" if is_own else generators.digest(each).hex()
-                self._origins[id(each)] = each, origin
+                self._origins[id(each)] = each, origin, generators.state(each)
 
 
 def _code_of(function: Any) -> object:

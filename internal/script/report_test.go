@@ -1,0 +1,25 @@
+package script
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+func TestARerunComparesStandardErrorButForTimesAndFolders(t *testing.T) {
+	linesOf := func(text string) []record.Line { return []record.Line{{Stream: record.Stderr, Text: text}} }
+	r := &record.Record{
+		Job: &reprisev1.Job{}, End: new(record.End), Environments: []record.Environment{{Folder: "/home/a b"}},
+		Output: linesOf("12:00:00 /home/a b/fit.py:3 /usr/lib/x.py: energy 1/2\n"),
+	}
+	for text, differs := range map[string]bool{
+		"13:30:01 /tmp/r/fit.py:3 /opt/x.py: energy 1/2\n":     false,
+		"12:00:00 /tmp/r/fit.py:3 /usr/lib/x.py: energy 1/3\n": true,
+		"": true,
+	} {
+		if said := (&Outcome{Output: linesOf(text), folder: "/tmp/r"}).differs(r); said != "" != differs {
+			t.Errorf("for %q, it says %q", text, said)
+		}
+	}
+}

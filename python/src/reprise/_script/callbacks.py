@@ -1,0 +1,139 @@
+"""Runs the callbacks of a pool's tasks in the recorded order, since what they append or sum depends on it."""
+
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from . import host
+from .hooks import wrap
+from .strands import entered, here
+
+_Call = Callable[..., Any]
+# A changed program may never submit the task whose callback the record has next.
+_PATIENCE_S = 30
+
+
+class _Turns:
+    """Has the callbacks that one strand adds in one pool, and those that these add."""
+
+    def __init__(self, name: str) -> None:
+        self._name, self._position = name, 0
+        self._lock = threading.Lock()
+        self._coming: set[str] = set()
+        self._ready: dict[str, Callable[[], object]] = {}
+        self._is_open, self._is_serving, self._follows_record = True, False, True
+        self._timer: threading.Timer | None = None
+
+    def expect(self, name: str) -> None:
+        with self._lock:
+            self._coming.add(name)
+
+    def arrive(self, name: str, callback: Callable[[], object]) -> None:
+        with self._lock:
+            self._coming.discard(name)
+            self._ready[name] = callback
+        self._serve()
+
+    def close(self) -> None:
+        """The pool takes no more tasks."""
+        self._is_open = False
+        self._serve()
+
+    def _give_up(self, name: str) -> None:
+        with self._lock:
+            self._follows_record = self._follows_record and name in self._coming
+            self._timer = None
+        self._serve()
+
+    def _next(self) -> str | None:
+        place = self._name, self._position
+        name: str | None = host.ask("order", None, place).answer
+        if self._timer:
+            self._timer.cancel()
+        if name is None:
+            host.ask("order", None, place, body=(name := next(iter(self._ready))))
+        elif name in self._coming and self._follows_record:
+            return None
+        elif name not in self._ready and self._is_open and self._follows_record:
+            self._timer = threading.Timer(_PATIENCE_S, self._give_up, [name])
+            self._timer.daemon, outer, here.strand = True, here.strand, None  # Only some starts have this thread.
+            self._timer.start()
+            here.strand = outer
+            return None
+        self._position += 1
+        return name if name in self._ready else next(iter(self._ready))
+
+    def _serve(self) -> None:
+        """Returns at once if another thread is at it."""
+        while True:
+            with self._lock:
+                if self._is_serving or not self._ready or (name := self._next()) is None:
+                    return
+                callback, self._is_serving = self._ready.pop(name), True
+            outer, _serving.turns = _serving.turns, self
+            try:
+                with entered(name):
+                    callback()
+            finally:
+                _serving.turns, self._is_serving = outer, False
+
+
+class _Serving(threading.local):
+    turns: _Turns | None = None
+
+
+_serving = _Serving()
+
+
+def _turns_of(all_of_pool: dict[str, _Turns]) -> _Turns:
+    if _serving.turns and _serving.turns in all_of_pool.copy().values():
+        return _serving.turns
+    strand = host.strand()
+    if strand.name not in all_of_pool:
+        all_of_pool[strand.name] = _Turns(strand.child("order:"))
+    return all_of_pool[strand.name]
+
+
+def turns_in(pool: object) -> dict[str, _Turns]:
+    return vars(pool).setdefault("_turns", {})  # type: ignore[no-any-return]
+
+
+def close(closing: _Call, pool: object, *args: Any, **keywords: Any) -> Any:
+    for turns in turns_in(pool).copy().values():
+        turns.close()
+    return closing(pool, *args, **keywords)
+
+
+def _add_to_future(add: _Call, future: Any, fn: _Call) -> None:
+    if not here.strand or host.FORMAT < 3 or not hasattr(future, "_turns"):
+        add(future, fn)
+        return
+    turns, name = _turns_of(future._turns), f"{future._strand}/callback:.{next(future._callbacks)}"
+    turns.expect(name)
+    # By then the future is done, so it calls back at once, and reports an exception in its own way.
+    add(future, lambda _: turns.arrive(name, lambda: add(future, fn)))
+
+
+def change_futures(module: Any) -> None:
+    wrap(module.Future, "add_done_callback", _add_to_future)
+
+
+def _make_result(make: _Call, result: Any, pool: Any, callback: object, error_callback: object) -> None:
+    make(result, pool, callback, error_callback)
+    if not here.strand or host.FORMAT < 3 or not (callback or error_callback):
+        return
+    turns, name = _turns_of(turns_in(pool)), here.strand.child("callback:")
+    turns.expect(name)
+
+    def deliver(take: _Call, *outcome: Any) -> None:
+        if getattr(result, "_number_left", 1) > 1:  # A map calls back after its last chunk.
+            take(*outcome)
+        else:
+            turns.arrive(name, lambda: take(*outcome))
+
+    wrap(result, "_set", deliver)
+
+
+def change_pool(module: Any) -> None:
+    wrap(module.ApplyResult, "__init__", _make_result)
+    wrap(module.Pool, "close", close)

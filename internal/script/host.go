@@ -114,8 +114,10 @@ type host struct {
 	arrive  func(reads string)
 	// outputs has the files that the script has saved, and the names that the record has.
 	outputs outputs
-	inputs  *inputs
-	moving  *semaphore.Weighted
+	// heldBack has a *request for each name whose latest save here is not logged.
+	heldBack sync.Map
+	inputs   *inputs
+	moving   *semaphore.Weighted
 	// greet gets the script's environment.
 	greet func(record.Environment)
 	// changed says that the program is not the recorded one, so that its steps and emitted values are its own.
@@ -327,6 +329,12 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 	found, err := h.recorded(ctx, asked)
 	if err != nil {
 		return nil, err
+	}
+	if found == nil {
+		h.playback.advance(asked)
+		if held, err := h.holdsBack(ctx, asked); held {
+			return nil, err
+		}
 	}
 	if found == nil && asked.Op == record.OpStep && asked.onlyLooks() {
 		if answer, err := h.helpers.bring(ctx, asked); answer != nil || err != nil {

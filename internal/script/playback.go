@@ -77,6 +77,9 @@ type playback struct {
 	steps  map[string]bool
 	// workers has the sessions of all incarnations.
 	workers workersSessions
+	// lastSaves has the place of each name's last save, and beyond the strands that have done new work.
+	lastSaves map[string]record.Place
+	beyond    map[string]bool
 }
 
 func newPlayback(earlier []record.Entry) *playback {
@@ -84,6 +87,7 @@ func newPlayback(earlier []record.Entry) *playback {
 		entries: map[record.Place]*record.Entry{}, ends: map[string]int{}, earlier: earlier,
 		unplayed: map[record.Place]bool{}, submitted: map[string][]record.Place{}, skipped: map[string]bool{},
 		within: map[string][]*record.Entry{}, steps: map[string]bool{}, workers: workersSessions{},
+		lastSaves: map[string]record.Place{}, beyond: map[string]bool{},
 	}
 	for i := range earlier {
 		e := &earlier[i]
@@ -93,6 +97,8 @@ func newPlayback(earlier []record.Entry) *playback {
 		}
 		if p.workers.note(e); e.Op == record.OpSubmit {
 			p.submitted[e.Hash] = append(p.submitted[e.Hash], e.Place)
+		} else if saved := e.Output(); saved != nil {
+			p.lastSaves[saved.Name] = e.Place
 		}
 	}
 	return p

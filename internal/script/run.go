@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -183,9 +184,10 @@ func (in *incarnation) lead(ctx context.Context, r *record.Record, b *Bundle) (e
 	defer mapping.Wait()
 	defer cancel()
 	h.helpers = &helpers{host: h, link: in.link, beside: func(task func(context.Context)) { mapping.Go(func() { task(limited) }) }}
+	defer h.release()
 	end, err = in.runAtSite(limited, h, b)
 	if err == nil {
-		in.settle(h)
+		err = in.settle(ctx, h)
 	}
 	// Commands that a script leaves behind still run, unless it has failed.
 	if in.result = h.results.value(); err == nil && end.Error == "" && !in.batches.await(limited, new(request)) {
@@ -195,13 +197,17 @@ func (in *incarnation) lead(ctx context.Context, r *record.Record, b *Bundle) (e
 }
 
 // settle logs where a script that has ended took another course than its earlier starts.
-func (in *incarnation) settle(h *host) {
+func (in *incarnation) settle(ctx context.Context, h *host) error {
 	for _, e := range h.outdatedSaves() {
+		if err := in.storeHeld(ctx, h, e.File); err != nil {
+			return err
+		}
 		in.link.post(logged(record.EntryName, e))
 	}
 	if commands := h.playback.unused(); commands > 0 {
 		h.say(fmt.Sprintf("the script ended without asking for %d commands that its threads or tasks had run before it was resumed", commands))
 	}
+	return nil
 }
 
 // runAtSite runs the script in a runner's folder, among the user's own files, or from a copy beside those.
@@ -240,7 +246,11 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 	if !found {
 		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", at.folder)
 	}
-	return h.run(ctx, in.python, &b.Manifest, at)
+	end, err = h.run(ctx, in.python, &b.Manifest, at)
+	if hasMoved := len(h.record.Environments) > 0 && (b.Folder != at.folder || at.folder != at.working); err == nil && hasMoved && strings.HasPrefix(end.Error, "FileNotFoundError") {
+		err = fmt.Errorf("its script misses a file that the record lacks (%s); put that in %s, or resume where the job began, in %s, with its inputs as they were", end.Error, at.working, b.Folder)
+	}
+	return end, err
 }
 
 // save gives the job its files, unless its script has begun before. The job fails if the cluster will not take them.

@@ -155,3 +155,15 @@ def test_tasks_that_only_read_a_generator_see_it_as_the_script_left_it(scripts):
         print(common == [disorder()] * 4)
     """)
     assert run.lines == ["True 4", "True 4", "True"], run.stderr
+
+
+def test_neither_a_pools_worker_nor_a_step_copies_the_data_that_it_reaches(scripts):
+    run = scripts.run("""
+        import multiprocessing, tracemalloc, numpy as np
+        table, rows = np.zeros((2000, 2000)).T, [(n, n) for n in range(50_000)]
+        def peak(n): return len(table) + len(rows) and tracemalloc.get_traced_memory()[1] >> 20
+        strided, small = table[::2], reprise.step(lambda: len(table) + len(strided))
+        reprise.step(abs)(1), tracemalloc.start()
+        with multiprocessing.Pool(2) as pool: print(small() and max(pool.map(peak, range(2))) < 5)
+    """)
+    assert run.lines == ["True"], run.stderr

@@ -148,3 +148,16 @@ def test_plain_python_saves_to_the_working_folder_and_maps_in_order(tmp_path, mo
         with pytest.raises(ValueError, match="cannot name"):
             reprise.save(name, b"")
     assert reprise.map(pow, [2, 3], [3, 2]) == [8, 9]
+
+
+def test_a_resume_that_stops_early_sets_no_output_back(scripts, client):
+    first = scripts.run("""
+        starts = len(list(notes.iterdir()))
+        for n in range(4 if starts < 2 else 2):
+            reprise.save("checkpoint", [n, starts])
+            if n == [3, 0, None][starts]: starts or client.devices(), crash(n)
+        client.devices()
+    """)
+    scripts.resume(first.job)
+    assert client.job(first.job).outputs["checkpoint"] == [3, 0]
+    assert scripts.resume(first.job).state == "succeeded" and client.job(first.job).outputs["checkpoint"] == [1, 2]

@@ -71,3 +71,17 @@ def test_a_script_cannot_change_an_input_over_anothers_change(scripts):
     (scripts.folder / "a").write_text("1")
     run = scripts.run("os.system('cp main.py a'); open('a', 'a')", "--input=a")
     assert run.state == "interrupted" and "a has changed" in run.report["error"]
+
+
+def test_a_script_may_add_to_its_own_hdf5_input(scripts):
+    (scripts.folder / "data.h5").touch()
+    run = scripts.run("import h5py\nwith h5py.File('data.h5', 'w') as file: file['fit'] = 3", "--input=data.h5")
+    assert run.state == "succeeded", run.stderr
+
+
+def test_a_resume_that_misses_a_file_in_a_copy_does_not_end_the_job(scripts, tmp_path):
+    (scripts.folder / "unrecorded").write_text("1")
+    first = scripts.run("client.devices(), crash(), print(open('unrecorded').read())")
+    moved = scripts.resume(first.job, folder=tmp_path)
+    assert moved.state == "interrupted" and str(scripts.folder) in moved.report["error"]
+    assert scripts.resume(first.job).lines == ["1"]

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from . import contents, host
-from .hooks import wrap
+from .hooks import when_imported, wrap
 from .writes import EVENTS, changed_by, command_of
 
 # In a command line, a file that the program writes follows one of these.
@@ -46,7 +46,16 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
             host.tell("changes", name=path)
 
 
+def _open_hdf5(
+    make: Callable[..., None], file: object, name: object, mode: str = "r", *args: Any, **keywords: Any
+) -> None:
+    """Its compiled code tells no audit hook."""
+    sys.audit("open", name, None, os.O_RDONLY if mode in ("r", None) else os.O_RDWR)
+    make(file, name, mode, *args, **keywords)
+
+
 def install() -> None:
+    when_imported("h5py", lambda h5py: wrap(h5py.File, "__init__", _open_hdf5))
     for loader in SourceFileLoader, SourcelessFileLoader, ExtensionFileLoader:
         wrap(loader, "create_module", _load)
     if host.SETTING.get("watches_inputs"):

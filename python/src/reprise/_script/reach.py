@@ -36,6 +36,7 @@ _UNBOUNDED = {
     ("sys", "modules"),
 }
 _UNBOUNDED_WORDS = {"__subclasses__", "__globals__", "__closure__", "f_globals", "f_locals", "get_objects", "getmodule"}
+_MAX_SEARCHED = 1000
 _CLOCK = re.compile(r"(time\.)?(time|perf_counter|monotonic|process_time)(_ns)?|datetime\.now")
 _GLOBAL_OPS = ("LOAD_GLOBAL", "LOAD_NAME", "STORE_GLOBAL", "DELETE_GLOBAL")
 
@@ -49,10 +50,10 @@ class Reach:
         args: Sequence[Any] = (),
         keywords: Mapping[str, Any] | None = None,
         *,
-        in_constants: bool = True,
+        for_pool: bool = False,
     ) -> None:
-        """Unless it goes ``in_constants``, it leaves out the code of cached functions that take no arguments."""
-        self._in_constants = in_constants
+        """``for_pool`` only finds the generators that tasks share. It passes over large data, and cached constants."""
+        self._for_pool = for_pool
         self.parts: dict[str, str] = {}
         """Has a hash of the code, and of each argument and variable. A generator's state is no part of it."""
         self.values: dict[str, Any] = {}
@@ -106,6 +107,8 @@ class Reach:
 
     def _pieces(self, value: Any) -> list[Any]:
         kind, numpy = type(value), sys.modules.get("numpy")
+        if self._for_pool and _is_bulk(value):
+            return []
         if kind in (list, tuple):
             is_plain = _PLAIN.issuperset(map(type, value))
             return [marshal.dumps(value, 2)] if is_plain else list(map(self._walk, value))
@@ -119,7 +122,7 @@ class Reach:
             shape = f"{value.dtype.descr} {value.shape}".encode()
             if value.dtype.hasobject or not value.nbytes:
                 return [shape, self._walk(value.tolist())]
-            return [shape, numpy.ascontiguousarray(value).view("u1")]
+            return [shape, _hash_array(numpy, value)]
         if kind is FunctionType:
             return [self._walk(self._function(value))]
         if kind is _CACHE:
@@ -174,7 +177,7 @@ class Reach:
         self._part, self._met = outer
         if len(self.generators) > known and cached.cache_info().maxsize and cached.cache_info().currsize > 1:
             self.hidden = self.hidden or "a cache of generators"  # Each use changes their order.
-        return function if self._in_constants or inspect.signature(function).parameters else None
+        return function if not self._for_pool or inspect.signature(function).parameters else None
 
     def _module(self, module: ModuleType) -> str:
         if is_own_module(module.__name__):
@@ -240,6 +243,27 @@ class Reach:
             variables = vars(sys.modules[name])
             for word in sorted(words & variables.keys()):
                 self._variable(variables, name, word, variables[word])
+
+
+def _is_bulk(value: Any) -> bool:
+    kind = type(value)
+    if kind.__module__ == "numpy" and kind.__name__ in ("ndarray", "memmap"):
+        return bool(value.size > _MAX_SEARCHED or not value.dtype.hasobject)
+    return (
+        issubclass(kind, list | tuple | dict | set | frozenset | deque | bytes | bytearray)
+        and len(value) > _MAX_SEARCHED
+    )
+
+
+def _hash_array(numpy: Any, array: Any) -> bytes:
+    """Copies at most a small piece at a time."""
+    is_turned = array.flags.f_contiguous and not array.flags.c_contiguous
+    whole = hashlib.sha256(bytes([is_turned]))
+    for piece in numpy.nditer(
+        array.T if is_turned else array, ["external_loop", "buffered"], order="C", buffersize=1 << 16
+    ):
+        whole.update(numpy.ascontiguousarray(piece).view("u1"))
+    return whole.digest()
 
 
 def _is_exported(function: FunctionType) -> bool:

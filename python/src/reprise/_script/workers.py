@@ -24,7 +24,7 @@ class _Worker(PerProcess):
             for module, variable in map(generators.GLOBALS.__getitem__, self._seeded):
                 self._add(vars(sys.modules[module])[variable], variable, is_own=False)
         if (code := _code_of(function)) not in self._functions:
-            self._add_variables(reach := Reach(function, in_constants=False))
+            self._add_variables(reach := Reach(function, for_pool=True))
             self._functions[code] = copies.makes_copies(reach)
         chance.seed_globals(name, but=self._seeded)
         for generator, origin, first in self._origins.values():

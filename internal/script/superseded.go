@@ -1,0 +1,72 @@
+package script
+
+import (
+	"context"
+	"io"
+	"strings"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// A resume saves again what its record has later versions of. To log those would set the job's output back, until the resume had caught up.
+// So it holds them, and logs one only if that turns out to be the script's last.
+
+// holdsBack keeps a copy of a save that the record has a later one for.
+func (h *host) holdsBack(ctx context.Context, asked *request) (bool, error) {
+	if asked.Op != record.OpSave || h.act == nil || h.share != nil || !h.playback.supersedes(asked.Strand, asked.Name) {
+		return false, nil
+	}
+	kept := &request{Name: asked.Name}
+	err := kept.spool(h.options.Hosted.Folder, func(to io.Writer) error {
+		_, err := io.Copy(to, io.NewSectionReader(endingReader{ctx, asked.passed}, 0, asked.File.Size))
+		return err
+	})
+	if earlier, had := h.heldBack.Swap(asked.Name, kept); had {
+		earlier.(*request).closeFile()
+	}
+	h.follows(&asked.Entry)
+	return true, err
+}
+
+// release drops the copies.
+func (h *host) release() {
+	for _, kept := range h.heldBack.Range {
+		kept.(*request).closeFile()
+	}
+}
+
+// storeHeld gives the job the file of a save, if that was held back.
+func (in *incarnation) storeHeld(ctx context.Context, h *host, file *record.File) error {
+	found, held := h.heldBack.Load(file.Name)
+	if !held {
+		return nil
+	}
+	kept := found.(*request)
+	if err := kept.hashFile(ctx); err != nil || kept.File.SHA256 != file.SHA256 {
+		return err
+	}
+	return in.options.upload(ctx, in.api, in.job.Id, kept.content)
+}
+
+// supersedes reports whether the record's last save of a name is yet to come, for a strand that has not gone beyond the record.
+func (p *playback) supersedes(strand, name string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, outer := range lineage(strand) {
+		if p.beyond[outer[:strings.LastIndexByte(outer, '/')]] {
+			return false
+		}
+	}
+	last, saved := p.lastSaves[name]
+	return saved && p.awaited(last)
+}
+
+// advance notes a request that the record lacks. A new command, value or step takes its strand beyond the record.
+func (p *playback) advance(asked *request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isWork := asked.Op == record.OpSubmit || asked.Op == record.OpEmit || asked.Op == record.OpStep && p.within[asked.Name] == nil
+	if isWork && len(p.lastSaves) > 0 && asked.Position >= p.ends[asked.Strand] {
+		p.beyond[strings.TrimSuffix(asked.Strand, "/emit")] = true
+	}
+}

@@ -148,8 +148,9 @@ type Environment struct {
 	Python   string            `json:"python"`
 	Platform string            `json:"platform"`
 	Packages map[string]string `json:"packages"`
-	// Folder is where the script lay.
-	Folder string `json:"folder"`
+	// Folder is where the script lay, and Working is its first working folder. Format 2 lacks the latter.
+	Folder  string `json:"folder"`
+	Working string `json:"working,omitempty"`
 }
 
 // MainStrand is the script's main thread. A thread, a pool's task or a step is named after the strand that started it.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ const firstLookBack, lookBackGrowth = 256, 8
 // A resumed session gets new replies while it still reads the old ones, so the first to come need not be the first.
 func (s *Session) FirstReply(ctx context.Context, job uint64, known *reprisev1.Reply) (*reprisev1.Reply, error) {
 	// The whole log may be years long, and no answer comes before the message's delivery.
-	delivered, err := s.delivery(ctx, job, known.Epoch)
+	delivered, part, err := s.delivery(ctx, job, known.Epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -23,10 +24,19 @@ func (s *Session) FirstReply(ctx context.Context, job uint64, known *reprisev1.R
 	for _, id := range append([]uint64{job}, s.named...) {
 		jobs = append(jobs, &reprisev1.ReadRepliesRequest_Job{Id: id, AfterEpoch: max(delivered, 1) - 1})
 	}
+	// Within an epoch, the part that was asked comes first, and then the rest of its job.
+	distance := func(reply *reprisev1.Reply) int {
+		switch {
+		case reply.Job != job:
+			return 2
+		case reply.Part != part:
+			return 1
+		}
+		return 0
+	}
 	first, logged := known, false
 	err = s.readReplies(ctx, jobs, known.Epoch, func(reply *reprisev1.Reply) {
-		// In one epoch, a caller comes before its services, which are older.
-		if !logged || reply.Epoch < first.Epoch || reply.Epoch == first.Epoch && reply.Job > first.Job {
+		if !logged || cmp.Or(cmp.Compare(reply.Epoch, first.Epoch), distance(reply)-distance(first), cmp.Compare(first.Job, reply.Job)) < 0 {
 			first, logged = reply, true
 		}
 	})
@@ -36,8 +46,8 @@ func (s *Session) FirstReply(ctx context.Context, job uint64, known *reprisev1.R
 	return first, nil
 }
 
-// delivery returns the epoch in which a job got the session's message, if that is no later than a given one, or else 0.
-func (s *Session) delivery(ctx context.Context, job, latest uint64) (delivered uint64, err error) {
+// delivery returns the epoch and the part in which a job got the session's message, if that is no later than a given one, or else 0.
+func (s *Session) delivery(ctx context.Context, job, latest uint64) (delivered uint64, part uint32, err error) {
 	s.replies.state.Lock()
 	address := s.replies.address
 	s.replies.state.Unlock()
@@ -48,14 +58,14 @@ func (s *Session) delivery(ctx context.Context, job, latest uint64) (delivered u
 			for _, block := range response.Blocks {
 				for _, record := range block.Records {
 					if record.GetDelivery().GetSender() == address {
-						delivered = block.Epoch
+						delivered, part = block.Epoch, block.Part
 					}
 				}
 			}
 			return nil
 		})
 	}
-	return delivered, err
+	return delivered, part, err
 }
 
 // readEarlier gives a resumed session what some jobs replied before its stream began.

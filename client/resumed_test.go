@@ -38,3 +38,19 @@ func TestTheFirstReplyIsSoughtNoFurtherBackThanItsMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestInOneEpochThePartThatWasAskedRepliesFirst(t *testing.T) {
+	const address = 77
+	n := &node{logs: func(r *reprisev1.LogsRequest, send func(*reprisev1.LogsResponse) error) error {
+		records := []*reprisev1.Record{{Kind: &reprisev1.Record_Delivery{Delivery: &reprisev1.Delivery{Sender: address}}}}
+		return send(&reprisev1.LogsResponse{Blocks: []*reprisev1.Block{{Epoch: 9, Part: 1, Records: records}}, ThroughEpoch: r.ThroughEpoch})
+	}}
+	n.logged = func(_ *reprisev1.ReadRepliesRequest, send func(*reprisev1.RepliesResponse) error) error {
+		return send(&reprisev1.RepliesResponse{Replies: []*reprisev1.Reply{{Job: 2, Epoch: 9}, {Job: 2, Part: 1, Epoch: 9}, {Job: 3, Part: 1, Epoch: 9}}})
+	}
+	c, _ := serve(t, n)
+	s := &Session{client: c, replies: &inbox{address: address}}
+	if first, err := s.FirstReply(t.Context(), 2, &reprisev1.Reply{Job: 3, Epoch: 9}); err != nil || first.Job != 2 || first.Part != 1 {
+		t.Errorf("the first reply is %v: %v", first, err)
+	}
+}

@@ -33,6 +33,14 @@ func TestARequestOfAnyOtherLineageIsRefused(t *testing.T) {
 			}
 		}
 	}
+	// These are the numbers that 09fbddb7 gave.
+	for known, number := range map[string]string{"+7": "7", "1700000000-WORD": "578480023889644705405424694588929394853996920832", "1700000000-WORD+2": "578480023889644705405424694588929394853996920834"} {
+		for _, own := range append(lineages, "1700000000-WORD+2") {
+			if said, err := ask(own, submit, number); (err == nil) != (own == known) || (said == number) != (own == known) {
+				t.Errorf("an earlier release's client of %q hears %q from a node of %q: %v", known, said, own, err)
+			}
+		}
+	}
 	if _, err := ask("", submit, "-1"); connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("no number gives %v", err)
 	}

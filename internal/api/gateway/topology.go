@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
@@ -127,6 +128,9 @@ func (g *Gateway) sameLineage(response http.Header, r *http.Request) error {
 	response.Set(RecoveryHeader, own)
 	switch named := r.Header.Get(RecoveryHeader); {
 	case named == "" || named == own:
+		return nil
+	case g.lineage != nil && named == identity.FormerNumber(g.lineage()): // The client has stayed open through an upgrade.
+		response.Set(RecoveryHeader, named)
 		return nil
 	case strings.Trim(named, "0123456789") != "":
 		return invalid("%s must be the number that a response gave", RecoveryHeader)

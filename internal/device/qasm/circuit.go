@@ -25,8 +25,6 @@ const (
 	// maxDepth bounds the compiler's recursion, since nothing recovers from a stack's overflow. MaxNesting alone would
 	// not: blocks, subroutines, gates and expressions lie in each other, and a listing nests each case of a switch.
 	maxDepth = 5 * MaxNesting
-	// cheapQubits is how many cost little to simulate. Tools pad wide registers with id, which must not make those too large.
-	cheapQubits = 12
 )
 
 // Error is a mistake in a circuit, or a limit that it passes.
@@ -45,8 +43,11 @@ func errorAt(line int, format string, args ...any) error {
 // every qubit and bit at zero.
 type Circuit struct {
 	// Qubits counts the qubits that some gate acts on. They are renumbered
-	// from 0; all others stay in |0> and need no simulation.
+	// from 0; all others need no place in the state.
 	Qubits int
+	// Spares counts the measured qubits whose only gate is id, with which tools pad wide registers.
+	// An error can only flip one, so it needs only a bit.
+	Spares int
 	// Bits is the size of the [Memory] that a run needs.
 	Bits int
 	// Registers lists the classical outputs in order of declaration.
@@ -96,9 +97,11 @@ const (
 	OpReset
 	// OpClassical is an assignment or a jump: see [Op.Execute].
 	OpClassical
+	// OpID is so many Times the gate id on a Spare. It does nothing, but may fail like any other gate.
+	OpID
 )
 
-// None stands for no qubit or no cell. Measuring qubit None gives 0, and a
+// None stands for no qubit or no cell. Measuring qubit None gives 0, unless it is a spare, and a
 // measurement into cell None is discarded.
 const None = -1
 
@@ -114,9 +117,9 @@ type Op struct {
 	Jump int
 	// Cost is the number of expression nodes and bits that Execute visits.
 	Cost int
+	// Spare says which of the circuit's spares, from 1, stands for Qubit. It is 0 for none.
+	Spare, Times int
 
-	// isID marks the gate id, which does nothing to Qubit, but may fail like any other.
-	isID bool
 	// effect updates memory and reports whether to jump.
 	effect func(Memory) (jump bool, err error)
 }

@@ -169,55 +169,6 @@ func relocate(err error, line int) error {
 	return errorAt(line, "%v", err)
 }
 
-// placeIDs gives each id its target, if another gate acts on that qubit, or if it is cheap to simulate all that have only ids.
-func (c *compiler) placeIDs() {
-	all := maps.Clone(c.active)
-	for _, op := range c.ops {
-		if _, known := all[op.Qubit]; op.isID && !known {
-			all[op.Qubit] = len(all)
-		}
-	}
-	if len(all) <= cheapQubits {
-		c.active = all
-	}
-	for i := range c.ops {
-		op := &c.ops[i]
-		if index, active := c.active[op.Qubit]; op.isID && active {
-			op.Gate.Target = index
-		}
-	}
-}
-
-// finish renumbers measured qubits, now that it is known which ones gates
-// touch, and drops the operations that can have no effect.
-func (c *compiler) finish() *Circuit {
-	c.placeIDs()
-	kept := c.ops[:0]
-	moved := make([]int, len(c.ops)+1)
-	for i, op := range c.ops {
-		moved[i] = len(kept)
-		if op.Kind == OpMeasure || op.Kind == OpReset {
-			index, active := c.active[op.Qubit]
-			if op.Qubit = index; !active {
-				op.Qubit = None
-			}
-		}
-		if op.Kind == OpGate && op.Gate.Target == None || op.Kind == OpReset && op.Qubit == None {
-			continue
-		}
-		kept = append(kept, op)
-	}
-	moved[len(moved)-1] = len(kept)
-	for i := range kept {
-		if op := &kept[i]; op.Kind == OpClassical && op.Jump != None {
-			op.Jump = moved[op.Jump]
-		}
-	}
-	circuit := c.circuit
-	circuit.Qubits, circuit.Ops = len(c.active), kept
-	return &circuit
-}
-
 func (c *compiler) statements(statements []statement) error {
 	if len(statements) == 0 {
 		return nil

@@ -189,10 +189,9 @@ func (c *compiler) applyModified(line int, g *gate, args []float64, modifiers []
 	if err := c.spend(line, 1+len(c.ops)-start); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(c.ops[start:], func(op Op) bool { return op.Kind != OpGate }) {
+	if slices.ContainsFunc(c.ops[start:], func(op Op) bool { return op.Kind != OpGate && op.Kind != OpID }) {
 		return errorAt(line, "a gate that resets a qubit cannot take a modifier")
 	}
-	c.ops = c.ops[:start+len(slices.DeleteFunc(c.ops[start:], func(op Op) bool { return op.isID }))]
 	if m.controls > 0 {
 		return c.addControls(line, start, qubits[:m.controls], m.negated)
 	}
@@ -207,7 +206,7 @@ func (c *compiler) apply(line int, g *gate, args []float64, qubits []int) error 
 		return c.applyPrimitive(line, g, args, qubits)
 	}
 	if g == c.library["id"] && c.lister == nil { // Its qubit may never be simulated, so finish gives it its target.
-		return c.emit(Op{Kind: OpGate, Line: line, Gate: Gate{Matrix: Identity, Target: None}, Qubit: qubits[0], isID: true})
+		return c.emit(Op{Kind: OpID, Line: line, Qubit: qubits[0], Times: 1})
 	}
 	if len(g.definition.body) == 0 {
 		return nil
@@ -278,6 +277,13 @@ func (c *compiler) addControls(line, start int, qubits []int, negated bool) erro
 			return err
 		}
 		for i := start; i < len(c.ops); i++ {
+			if op := &c.ops[i]; op.Kind == OpID {
+				target, err := c.activate(line, op.Qubit)
+				if err != nil {
+					return err
+				}
+				*op = identityOn(target, op.Line)
+			}
 			g := &c.ops[i].Gate
 			switch {
 			case g.Target == control || g.Controls&(1<<control) != 0:
@@ -307,9 +313,13 @@ func (c *compiler) raise(line, start int, exponent float64) error {
 	case len(ops) == 0:
 		return nil
 	}
-	if g, ok := merge(ops); ok {
+	ids := slices.DeleteFunc(slices.Clone(ops), func(op Op) bool { return op.Kind != OpID })
+	if g, ok := merge(slices.DeleteFunc(slices.Clone(ops), func(op Op) bool { return op.Kind == OpID })); ok {
 		g.Matrix = g.Matrix.power(exponent)
-		return c.emit(Op{Kind: OpGate, Line: line, Gate: g})
+		if len(ids) == len(ops) {
+			return c.emit(ids...)
+		}
+		return c.emit(append(ids, Op{Kind: OpGate, Line: line, Gate: g})...)
 	}
 	if exponent != math.Trunc(exponent) {
 		return errorAt(line, "a fractional pow is supported only for gates with one target qubit")

@@ -278,7 +278,7 @@ func checkRunnable(t *testing.T, circuit *qasm.Circuit) {
 			next, err := op.Execute(pc, memory)
 			sound = err != nil || next >= 0 && next <= len(circuit.Ops)
 		default:
-			sound = op.Qubit >= qasm.None && op.Qubit < circuit.Qubits && op.Cell >= qasm.None && op.Cell < circuit.Bits
+			sound = op.Qubit >= qasm.None && op.Qubit < circuit.Qubits && op.Cell >= qasm.None && op.Cell < circuit.Bits && op.Spare <= circuit.Spares
 		}
 		if !sound {
 			t.Fatalf("operation %d is unsound: %+v", pc, op)

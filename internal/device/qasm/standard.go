@@ -114,5 +114,5 @@ func (c *compiler) expand(line int, g *gate, args []float64, modifiers []boundMo
 	for qubit, place := range c.active {
 		places[place] = qubit
 	}
-	return c.ops, places, err
+	return slices.DeleteFunc(c.ops, func(op Op) bool { return op.Kind == OpID }), places, err
 }

@@ -87,10 +87,12 @@ func (e *explorer) step(pc int, b branch) error {
 	if err != nil {
 		return err
 	}
-	switch op.Kind {
-	case qasm.OpGate:
+	switch {
+	case op.Spare != 0:
+		record(b.memory, op, 0)
+	case op.Kind == qasm.OpGate:
 		b.state.apply(&op.Gate)
-	case qasm.OpClassical:
+	case op.Kind == qasm.OpClassical:
 		if next, err = op.Execute(pc, b.memory); err != nil {
 			return err
 		}

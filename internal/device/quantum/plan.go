@@ -24,7 +24,7 @@ const (
 )
 
 // plan splits a circuit into a body and final measurements. The final ones can
-// all be read from one state, without collapsing it once for each.
+// all be read from one state, without collapsing it once for each. What is done to spares is final too, if it can be.
 type plan struct {
 	*qasm.Circuit
 	body, final []qasm.Op
@@ -44,16 +44,18 @@ func newPlan(circuit *qasm.Circuit) plan {
 	}
 	p := plan{Circuit: circuit}
 	var usedQubits uint32
-	writtenCells := map[int]bool{}
+	writtenCells, usedSpares := map[int]bool{}, map[int]bool{}
 	for _, op := range slices.Backward(circuit.Ops[straight:]) {
 		qubits := qubitsOf(&op)
-		if op.Kind == qasm.OpMeasure {
-			if qubits&usedQubits == 0 && !writtenCells[op.Cell] {
-				p.final = append(p.final, op)
-				continue
-			}
+		measures := op.Kind == qasm.OpMeasure
+		if (measures || op.Spare != 0) && qubits&usedQubits == 0 && !usedSpares[op.Spare] && (!measures || !writtenCells[op.Cell]) {
+			p.final = append(p.final, op)
+			continue
+		}
+		if measures {
 			writtenCells[op.Cell] = true
 		}
+		usedSpares[op.Spare] = op.Spare != 0
 		usedQubits |= qubits
 		p.body = append(p.body, op)
 	}
@@ -76,7 +78,7 @@ func (p *plan) measureAhead() {
 		default:
 			rest = min(rest, p.ahead[op.Jump])
 		}
-		p.ahead[i] = p.work(op.Cost) + rest
+		p.ahead[i] = p.price(op) + rest
 	}
 }
 
@@ -85,7 +87,7 @@ func (p *plan) measureAhead() {
 func (p *plan) rehearse(ctx context.Context) error {
 	var most int64
 	for i := range p.body {
-		most += p.work(p.body[i].Cost)
+		most += p.price(&p.body[i])
 	}
 	if !p.loops && most <= MaxWork {
 		return nil
@@ -108,6 +110,14 @@ func (p *plan) rehearse(ctx context.Context) error {
 		pc = next
 	}
 	return nil
+}
+
+// price is the work of an operation. One on a spare does not visit the state.
+func (p *plan) price(op *qasm.Op) int64 {
+	if op.Spare != 0 {
+		return minOpWork
+	}
+	return p.work(op.Cost)
 }
 
 // work is the price of an operation with that classical cost.
@@ -145,6 +155,6 @@ func (m *meter) charge(p *plan, pc int) error {
 		return &qasm.Error{Line: op.Line, Message: fmt.Sprintf(
 			"the run is over the limit of %d operations for a circuit of %d qubits: %s", MaxWork/p.work(0), p.Qubits, advice)}
 	}
-	m.spent += p.work(op.Cost)
+	m.spent += p.price(op)
 	return m.ctx.Err()
 }

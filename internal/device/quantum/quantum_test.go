@@ -100,7 +100,10 @@ func TestNoise(t *testing.T) {
 		{"x q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"01": 1 - flip, "00": flip}},
 		{"x q[0]; x q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"00": 1 - flipOfTwo, "01": flipOfTwo}},
 		{"id q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"00": 1 - flip, "01": flip}},
-		{"ctrl @ id q[0], q[1];", quantum.Noise{}, distribution{"00": 1}},
+		{"ctrl @ id q[0], q[1];", quantum.Noise{TwoQubit: 0.3}, distribution{"00": 0.76, "01": 0.08, "10": 0.08, "11": 0.08}},
+		{"inv @ id q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"00": 1 - flip, "01": flip}},
+		{"gate g a, b { x a; id b; } pow(0.5) @ pow(2) @ g q[0], q[1]; reset q[0];", quantum.Noise{OneQubit: 0.3}, distribution{"00": 1 - flip, "10": flip}},
+		{"qubit[30] spare; id spare; id q[1]; id q[1];", quantum.Noise{OneQubit: 0.3}, distribution{"00": 1 - flipOfTwo, "10": flipOfTwo}},
 		{"id q[1]; x q[1];", quantum.Noise{OneQubit: 0.3}, distribution{"10": 1 - flipOfTwo, "00": flipOfTwo}},
 		{"qubit[30] spare; id spare; id q[1]; x q[1];", quantum.Noise{OneQubit: 0.3}, distribution{"10": 1 - flipOfTwo, "00": flipOfTwo}},
 		{"cx q[0], q[1];", quantum.Noise{TwoQubit: 0.3}, distribution{"00": 0.76, "01": 0.08, "10": 0.08, "11": 0.08}},
@@ -109,6 +112,17 @@ func TestNoise(t *testing.T) {
 		for _, lead := range []string{"", "reset q;"} {
 			checkSampled(t, compile(t, "qubit[2] q; bit[2] c;"+lead+c.body+"c = measure q;", nil), c.noise, c.want)
 		}
+	}
+	for body, want := range map[string]distribution{
+		"c[0] = measure q[0]; c[1] = measure q[0];":                                                  {"00": 1 - flip, "11": flip},
+		"c[0] = measure q[0]; reset q[0]; c[1] = measure q[0];":                                      {"00": 1 - flip, "01": flip},
+		"c[0] = measure q[0]; if (c[0]) reset q[0]; c[1] = measure q[0];":                            {"00": 1 - flip, "01": flip},
+		"if (c[0]) id q[0]; id q[0]; c[0] = measure q[0];":                                           {"00": 1 - flipOfTwo, "01": flipOfTwo},
+		"int n = 0; while (n < 1) { id q[0]; n += 1; } c[0] = measure q[0];":                         {"00": 1 - flipOfTwo, "01": flipOfTwo},
+		"c[0] = measure q[0]; id q[0]; c[1] = measure q[0];":                                         {"00": (1 - flip) * (1 - flip), "01": flip * flip, "10": (1 - flip) * flip, "11": flip * (1 - flip)},
+		"c[0] = measure q[0]; c[1] = measure q[0]; x q[1]; reset q[1]; c[1] = measure q[1]; x q[1];": {"00": 1 - flip, "01": flip},
+	} {
+		checkSampled(t, compile(t, "qubit[30] q; bit[2] c; id q;"+body, nil), quantum.Noise{OneQubit: 0.3}, want)
 	}
 	// A misread bit steers later gates, but leaves the qubit as it was.
 	feedback := compile(t, "qubit q; bit[2] c; x q; c[0] = measure q; if (c[0]) x q; c[1] = measure q;", nil)

@@ -62,7 +62,7 @@ func Sample(ctx context.Context, circuit *qasm.Circuit, shots int, noise Noise, 
 	}
 	s := sampler{
 		plan: p, noise: noise, random: random,
-		state: newState(circuit.Qubits), memory: make(qasm.Memory, circuit.Bits),
+		state: newState(circuit.Qubits), memory: make(qasm.Memory, circuit.Bits), spares: make([]byte, 1+circuit.Spares),
 	}
 	if err := s.prepare(ctx); err != nil {
 		return err
@@ -85,6 +85,7 @@ type sampler struct {
 	random *rand.Rand
 	state  state
 	memory qasm.Memory
+	spares []byte
 
 	// If the body is all gates, every shot in which none fails ends in the
 	// same state: ideal is its cumulative distribution, and failedBy[i] is the
@@ -123,6 +124,7 @@ func (s *sampler) shot(ctx context.Context) error {
 		return err
 	}
 	clear(s.memory)
+	clear(s.spares)
 	firstFailure := qasm.None
 	if s.ideal != nil {
 		if firstFailure = firstAbove(s.failedBy, s.random.Float64()); firstFailure == len(s.body) {
@@ -155,13 +157,15 @@ func (s *sampler) run(ctx context.Context, firstFailure int) error {
 		if err != nil {
 			return err
 		}
-		switch op.Kind {
-		case qasm.OpGate:
+		switch {
+		case op.Spare != 0:
+			s.runOnSpare(op)
+		case op.Kind == qasm.OpGate:
 			s.state.apply(&op.Gate)
 			if pc == firstFailure || pc > firstFailure && s.random.Float64() < s.noise.after(&op.Gate) {
 				s.depolarise(qubitsOf(op))
 			}
-		case qasm.OpClassical:
+		case op.Kind == qasm.OpClassical:
 			if next, err = op.Execute(pc, s.memory); err != nil {
 				return err
 			}
@@ -195,7 +199,24 @@ func (s *sampler) measure(op *qasm.Op) {
 
 func (s *sampler) readFinal(index int) {
 	for i := range s.final {
-		s.read(&s.final[i], valueOf(s.final[i].Qubit, index))
+		if op := &s.final[i]; op.Spare != 0 {
+			s.runOnSpare(op)
+		} else {
+			s.read(op, valueOf(op.Qubit, index))
+		}
+	}
+}
+
+func (s *sampler) runOnSpare(op *qasm.Op) {
+	switch bit := &s.spares[op.Spare]; op.Kind {
+	case qasm.OpMeasure:
+		s.read(op, *bit)
+	case qasm.OpReset:
+		*bit = 0
+	default: // Two of the three Pauli errors flip it, and only an odd number of flips shows.
+		if flip := s.noise.OneQubit * 2 / 3; s.random.Float64() < (1-math.Pow(1-2*flip, float64(op.Times)))/2 {
+			*bit ^= 1
+		}
 	}
 }
 

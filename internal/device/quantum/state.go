@@ -73,7 +73,7 @@ func (s state) collapse(op *qasm.Op, found byte, odds float64) {
 
 // record stores a measured value, unless the operation discards it.
 func record(memory qasm.Memory, op *qasm.Op, found byte) {
-	if op.Cell != qasm.None {
+	if op.Kind == qasm.OpMeasure && op.Cell != qasm.None {
 		memory[op.Cell] = found
 	}
 }

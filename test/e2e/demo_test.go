@@ -23,4 +23,6 @@ func TestWithoutAClusterErrorsNameTheWayOut(t *testing.T) {
 	u.fails("usage: reprise status JOB", "status")
 	u.fails("unknown command", "token", "lst")
 	u.contains(u.lastLine(u.fails("REPRISE_CONFIG", "jobs", "--json")).text("error"), "REPRISE_CONFIG")
+	u.contains(u.lastLine(u.fails("unknown flag", "jobs", "--nope", "--json")).text("error"), "--nope")
+	u.contains(u.lastLine(u.fails("unknown command", "nope", "--json")).text("error"), "nope")
 }

@@ -16,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/reprise-grid/reprise/internal/cli/format"
 )
@@ -28,12 +29,12 @@ func Main(args []string) int {
 	root, stdout := newRootCommand(), &watchedWriter{Writer: os.Stdout}
 	root.SetArgs(args)
 	root.SetOut(stdout)
-	command, err := root.ExecuteContextC(ctx)
+	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "reprise:", format.Lines(err.Error()))
-	if out := (printer{command}); out.json() && !stdout.written {
+	if asksForJSON(args) && !stdout.written {
 		report := object("error", err.Error())
 		if failure, ok := errors.AsType[*connect.Error](err); ok {
 			report = report.With("code", failure.Code().String())
@@ -41,6 +42,16 @@ func Main(args []string) int {
 		_ = writeJSON(stdout, report) // The error is already on standard error.
 	}
 	return 1
+}
+
+// asksForJSON reads the arguments anew, as the command stops at its first mistake.
+func asksForJSON(args []string) bool {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	flags.SetOutput(io.Discard)
+	asked := flags.Bool("json", false, "")
+	_ = flags.Parse(args) // The command has reported the mistake.
+	return *asked
 }
 
 // watchedWriter tells whether a command has printed a result of its own.

@@ -7,6 +7,6 @@ This was never released, and lost nothing.
 **Cause.** A cursor moves by whole epochs, and a response has one address. One epoch had replies to two addresses, so each new stream sent the first again, and broke before the second.
 The test mostly passed because gateways judge a service's replies side by side, which sometimes changes their order.
 
-**Fix.** A request may list the replies that have come past its cursor, and the gateway leaves those out. Python's client lists the last of each response. The Go client lists none yet, so it needs a stream that lasts through one epoch's replies.
+**Fix.** A request may list the replies that have come past its cursor, and the gateway leaves those out. Both clients list the last of each response.
 
 **Test.** `test_streams_that_keep_breaking_get_through_one_epochs_replies` has no service, and failed before the fix. The first test is unchanged.

@@ -7,4 +7,4 @@
 - **Fix.** Each is pickled as the way to make it again. All pickles of one handle give one object in a process, so tasks share connections.
   A batch arrives on a session that keeps every reply, since the one there may have passed over its replies.
 - **Test.** `test_jobs_and_connections_pass_to_a_pool_and_back`, `test_sessions_and_batches_pass_to_a_pool_and_back` and `test_backends_and_their_jobs_can_be_pickled`.
-- **Cost and limits.** A pickle holds the token. Closing a client that arrived as a pickle does nothing, since the next task has the same one.
+- **Cost and limits.** Closing a client that arrived as a pickle does nothing, since the next task has the same one.

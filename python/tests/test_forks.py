@@ -1,8 +1,11 @@
 """What one process made, used in others."""
 
+import json
 import multiprocessing
 import os
 import pickle
+import subprocess
+import sys
 from functools import partial
 from itertools import islice
 from operator import methodcaller
@@ -128,3 +131,28 @@ def test_a_pickle_outlives_its_client_in_the_same_process(cluster, user):
         job = client.submit(source="def main(args): return 7")
         pickled = pickle.dumps(job)
     assert pickle.loads(pickled).result(60) == 7
+
+
+def test_a_pickle_holds_no_token_and_works_only_with_its_own_configuration(cluster, user, tmp_path):
+    file, other = tmp_path / "client.json", tmp_path / "other.json"
+    file.write_bytes(cluster.config_path.read_bytes())
+    other.write_text(json.dumps(json.loads(file.read_bytes()) | {"token": "another's"}))
+    with reprise.connect(file, user=user) as client, client.session() as session:
+        pickled = pickle.dumps((client, session, session.job, session.submit([BELL]), client.admin))
+    assert cluster.config.token.encode() not in pickled
+
+    def read_with(config):
+        command = [sys.executable, "-c", "import pickle, sys; print(pickle.load(sys.stdin.buffer)[2].status().state)"]
+        done = subprocess.run(command, input=pickled, env=os.environ | {"REPRISE_CONFIG": config}, capture_output=True)
+        return done.stdout + done.stderr
+
+    assert read_with(other) == b"succeeded\n"
+    file.unlink()
+    assert read_with(cluster.config_path) == b"succeeded\n"
+    assert b"holds no token" in read_with(other)
+
+
+def test_a_pool_gets_a_token_that_is_in_no_file(cluster, user, pool_map, monkeypatch):
+    monkeypatch.setattr("reprise._credentials.files_by_token", {})
+    with reprise.connect(cluster.config, user=user) as client:
+        assert pool_map(methodcaller("result", 60), [client.submit(source="def main(args): return 7")]) == [7]

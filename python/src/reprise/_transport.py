@@ -22,6 +22,7 @@ import httpcore
 import httpx
 
 from . import _http
+from ._credentials import NO_TOKEN, Withheld, remember
 from ._fork import PerProcess
 from ._pickling import Portable, Recipe
 from ._pipes import Pipes
@@ -83,6 +84,7 @@ class Transport(PerProcess, Portable):
         headers = {b"Authorization": f"Bearer {config.bearer}".encode(), b"Accept-Encoding": b"identity"}
         if user is not None:
             headers[b"Reprise-User"] = user.encode()
+        remember(config)
         self._tls, self._headers = tls, headers
         self._config, self._user, self._shared = config, user, False
         self.endpoints = config.endpoints
@@ -102,7 +104,7 @@ class Transport(PerProcess, Portable):
 
     def _recipe(self) -> Recipe:
         config = replace(self._config, endpoints=self.endpoints, growth=self._growth)
-        return Transport, (config, self._user, self.retry_for_s, self.recovery)
+        return Transport, (Withheld(**vars(config)), self._user, self.retry_for_s, self.recovery)
 
     @property
     def _spent(self) -> bool:
@@ -249,6 +251,9 @@ class Transport(PerProcess, Portable):
     def _open(
         self, verb: str, path: str, headers: Mapping[str, str], body: bytes, attempts: "Attempts", recovery: int | None
     ) -> Iterator[httpx.Response]:
+        if self._config.token == NO_TOKEN:
+            advice = "set REPRISE_CONFIG to the client.json that it was made with, or connect and find it by its id"
+            raise ConfigError(f"this object came from a pickle, which holds no token; {advice}")
         url = f"{attempts.endpoint.rstrip('/')}/{path}"
         if self._growth:
             headers = {**headers, "Reprise-Growth": self._growth}

@@ -12,6 +12,9 @@ from .errors import ConfigError
 _DEFAULT_PATH = Path(".reprise/client.json")
 _ADVICE = "set REPRISE_CONFIG to the client.json that `reprise up` wrote, or run `reprise login`"
 
+files_by_token: dict[str, str] = {}
+"""Where this process has read each."""
+
 
 @dataclass(frozen=True)
 class Config:
@@ -46,7 +49,9 @@ class Config:
         try:
             content = json.loads(read_text(file))
             optional = content.get("growth", ""), content.get("cluster_key"), content.get("renewal", "")
-            return cls(tuple(content["endpoints"]), content["ca"], content["token"], *optional)
+            config = cls(tuple(content["endpoints"]), content["ca"], content["token"], *optional)
+            files_by_token[config.token] = str(file.absolute())
+            return config
         except OSError as error:
             raise ConfigError(f"cannot read {file}: {error.strerror}; {_ADVICE}") from error
         except KeyError as error:

@@ -19,7 +19,7 @@ from .readout import sampled
 
 @dataclass(frozen=True)
 class Analysis:
-    """All that a result is made from. It holds no connection, so a pickled result holds no token."""
+    """All that a result is made from. It holds no connection."""
 
     job_id: str
     outcomes: list[Outcome]

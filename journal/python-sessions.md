@@ -82,7 +82,6 @@ silence, and the first three answers above taken out.
 - Threads `ask` one at a time. The error for a rejection says if it could be another message's. After an `ask` has timed out, the program sees a new `origin`.
 - `client.describe(name)` gives a device's target. If the devices of a backend differ, or an agent does not say, the target has all gates and no durations. A job goes to a device with its gates if any lists them all.
 - `AerSimulator.from_backend(get_backend("alpha/q0"))` imitates a device's noise. Transpile for that simulator: of a simulated device's gates on several qubits, only `cx` and `cz` get noise.
-- Give no custom gate a standard gate's name, since Qiskit takes it for the standard one when it controls it.
 - Reading a failed circuit raises `QiskitError`, as does a primitive whose batch holds it. The status is `DONE` if any circuit has a result, and `ERROR` if none has. A wrong type is a `TypeError`. Memory is in the order of the shots.
 - Qiskit's `BackendSamplerV2` and `BackendEstimatorV2` work too, but make up a `job_id()` that cannot be retrieved.
 - A backend joins a `client.book` of its device that is open, has no stated time, or starts within the backend's `seconds`, unless the backend names another `project`. Circuits that outlast the booking queue for the backend's device. A backend for any device joins only an open booking.

@@ -4,4 +4,4 @@
 - **Cause.** The terms' errors were added as if all were perfectly correlated.
 - **Fix.** Each shot gives one value of its circuit's weighted terms. The variance of those values holds every covariance, and the variances of circuits add. Adding the terms' own variances would be too small for correlated terms, and too large for opposed ones.
 - **Test.** `test_error_bars_are_the_real_spread` compares spread and coverage over 400 estimates of all three kinds.
-- **Cost and limits.** If every shot agrees, the error bar is 0.
+- **If every shot agreed,** the error bar was 0. It is now at least what one other shot in the heaviest term would give, so three of them cover a rare outcome that was missed (`test_shots_that_all_agree_have_an_error_bar`).

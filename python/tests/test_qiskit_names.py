@@ -108,3 +108,25 @@ def test_a_register_that_no_samplers_result_can_hold_costs_no_device_time(client
     with pytest.raises(CannotRun, match="named 'shape'"):
         Sampler(get_backend(client=client)).run([dynamic(bits="shape")])
     assert not list(client.jobs())
+
+
+@pytest.mark.parametrize("shape", ["alone", "inside", "twice", "controlled inside"])
+def test_a_controlled_gate_is_not_taken_for_the_standard_gate_of_its_name(client, noiseless, shape):
+    def circuit(name):
+        part, whole, outer = QuantumCircuit(1, name=name), QuantumCircuit(2), QuantumCircuit(3)
+        part.ry(2.0, 0)
+        gate = part.to_gate()
+        whole.append(*((gate, [0]) if shape == "inside" else (gate.control(annotated=False), [0, 1])))
+        gate = {"alone": gate, "twice": gate.control(annotated=False)}.get(shape) or whole.to_gate()
+        outer.h([0, 1])
+        outer.append(gate.control(ctrl_state=0, annotated=False), range(gate.num_qubits + 1))
+        return outer
+
+    names, want = ["x", "h", "z", "sx", "s"], Statevector(circuit("plain")).probabilities_dict()
+    result = get_backend(client=client).run([circuit(n).measure_all(inplace=False) for n in names], shots=4000).result()
+    for counts in result.get_counts():
+        assert hellinger_distance(counts, want) < 0.1
+    estimator = Estimator(get_backend(client=client), options={"twirling": {"enable_gates": True}})
+    (exact,) = StatevectorEstimator().run([(circuit("plain"), ["ZII", "IZI"])]).result()
+    (twirled,) = estimator.run([(circuit("x"), ["ZII", "IZI"])]).result(60)
+    assert twirled.data.evs == pytest.approx(exact.data.evs, abs=0.1)

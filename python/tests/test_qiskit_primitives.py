@@ -82,3 +82,8 @@ def test_a_primitives_failures_are_named(backend):
     assert (job.status(), job.circuits.result().get_counts(0)) == (JobStatus.ERROR, {"0": 2})
     with pytest.raises(JobError, match="not a primitive's"):
         Sampler(backend).retrieve_job(backend.run(good).job_id()).result(60)
+
+
+def test_shots_that_all_agree_have_an_error_bar(backend):
+    (result,) = Estimator(backend).run([(QuantumCircuit(2), {"ZI": 3, "IZ": 0.5}, [], 0.25)]).result(60)
+    assert result.metadata["shots"] == 16 and result.data.stds >= 2 * 3 / 16

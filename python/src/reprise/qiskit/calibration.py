@@ -54,7 +54,8 @@ class Readout:
         """What the scales' own errors add to some estimates, which have those slopes against each scale."""
         signs, stacked = self._signs(slopes).astype(float), np.array(list(slopes.values()))
         flat, step = stacked.reshape(len(slopes), -1), max(_VALUES_AT_ONCE // len(signs), 1)
-        parts = [self._tally.variances(signs @ flat[:, n : n + step]) for n in range(0, flat.shape[1], step)]
+        cuts = (flat[:, n : n + step] for n in range(0, flat.shape[1], step))
+        parts = [self._tally.variances(signs @ each, abs(each).max(axis=0).astype(float)) for each in cuts]
         return np.concatenate(parts, axis=-1).reshape(2, *stacked.shape[1:])
 
 

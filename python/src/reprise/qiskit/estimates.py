@@ -103,9 +103,12 @@ class Estimates:
             weights = [(term, weight) for term, weight in weights if masks[term]]
             for factor, tally in enumerate(tallies) if weights else ():
                 shots = np.zeros((len(tally.point_of), values.shape[-1]))
+                heaviest = np.zeros(values.shape[1:])
                 for term, weight in weights:
-                    shots += (weight * slopes[term, :, :, factor])[tally.point_of] * signs[factor][term]
-                self._variances[:, at] += tally.variances(shots)
+                    slope = weight * slopes[term, :, :, factor]
+                    shots += slope[tally.point_of] * signs[factor][term]
+                    heaviest = np.maximum(heaviest, abs(slope))
+                self._variances[:, at] += tally.variances(shots, heaviest)
             against = self._against_scales[tuple(at.tolist())] if products and weights else {}
             for term, weight in weights:
                 self._fitted_by[at, chosen[term]] = True

@@ -13,17 +13,24 @@ from qiskit.circuit import Clbit, Gate, Qubit
 from qiskit.qasm3.exporter import QASM3Builder, SymbolTable
 from qiskit.qasm3.printer import BasicPrinter
 
+from .controls import as_meant
+
 SLOT = "reprise_slot_5f1c9e_"
 """Begins the names that stand for a template's angles, which are kept."""
 
 
 def anonymous_text(circuit: QuantumCircuit) -> str:
     """Qubits are named q, q1, q2 and so on, bits c, variables v, and gates that are not standard g."""
-    builder = QASM3Builder(circuit, ["stdgates.inc"], ["U"], disable_constants=False, allow_aliasing=True)
+    builder = _Builder(circuit, ["stdgates.inc"], ["U"], disable_constants=False, allow_aliasing=True)
     builder.symbols = _Numbered()
     text = io.StringIO()
     BasicPrinter(text, indent="  ").visit(builder.build_program())
     return text.getvalue()
+
+
+class _Builder(QASM3Builder):
+    def define_gate(self, gate: Gate) -> Any:
+        return super().define_gate(as_meant(gate))
 
 
 class _Numbered(SymbolTable):

@@ -39,14 +39,16 @@ class Tally:
         means: Floats = np.add.reduceat(self._counts * values, self._points) / self._shots
         return means
 
-    def variances(self, values: Floats | Signs) -> Floats:
+    def variances(self, values: Floats | Signs, weight: Floats | float = 1.0) -> Floats:
         """Returns two variances of the means: the whole, and what it would be if all shots were independent.
 
         The shots of one twirl are not, so the whole is the spread between twirls, unless that is less by chance.
+        Shots that agree prove no certainty, so each is at least as if one had differed in the sign of most ``weight``.
         """
         deviations = values - self.means(values)[self.point_of]
         weighted = self._counts * deviations
         of_shots = np.add.reduceat(weighted * deviations, self._points) / np.maximum(self._shots - 1, 1) / self._shots
+        of_shots = np.maximum(of_shots, (2 * weight / self._shots) ** 2)
         if self._twirls == 1:
             return np.array([of_shots, of_shots])
         squares = (np.add.reduceat(weighted, self._rows) ** 2).reshape(len(self._points), self._twirls, -1)

@@ -17,6 +17,7 @@ from qiskit.circuit import Clbit, Parameter, ParameterExpression, Qubit
 
 from .._inputs import TEMPLATE_MARK
 from ..session import Command
+from .controls import as_meant
 from .export import command_of
 from .names import SLOT
 
@@ -77,7 +78,7 @@ class Template:
             elif each.is_standard_gate():
                 self.circuit._append(each.replace(params=[self._slot(angle) for angle in each.params], **placed))
             else:
-                self._add(each.operation.definition, **placed)
+                self._add(as_meant(each.operation).definition, **placed)
 
     def _slot(self, angle: float | ParameterExpression) -> float | Parameter:
         if not isinstance(angle, ParameterExpression) or not angle.parameters:

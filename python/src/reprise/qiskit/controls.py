@@ -1,0 +1,39 @@
+"""Qiskit controls a gate by its name and those of its parts, even if it only shares that with a standard gate."""
+
+from qiskit.circuit import ControlledGate, Gate, Operation
+from qiskit.circuit.library import get_standard_gate_name_mapping
+
+from .errors import CannotRun
+
+_STANDARD = get_standard_gate_name_mapping()
+
+
+def as_meant(operation: Operation) -> Operation:
+    """The operation itself, or if Qiskit may have misread what it controls, a gate with the right definition."""
+    if type(operation) is not ControlledGate or (controlled := _renamed(operation)) is operation:
+        return operation
+    gate = Gate("controlled", operation.num_qubits, operation.params)
+    gate.definition = controlled.definition
+    return gate
+
+
+def _renamed(gate: Gate) -> Gate:
+    """The gate itself, unless it or one of its parts has a standard gate's name without being that."""
+    if type(gate) is ControlledGate:
+        base = _renamed(gate.base_gate)
+        if base is gate.base_gate:
+            return gate
+        return base.control(gate.num_ctrl_qubits, ctrl_state=gate.ctrl_state, annotated=False)
+    if type(gate) is not Gate or gate.definition is None:
+        return gate
+    own = {n: each.operation for n, each in enumerate(gate.definition.data) if not each.is_standard_gate()}
+    changed = {n: renamed for n, part in own.items() if (renamed := _renamed(part)) is not part}
+    if not changed and gate.name not in _STANDARD:
+        return gate
+    if gate.definition.num_parameters:  # Qiskit has bound only the definition that it made.
+        raise CannotRun(f"a controlled gate {gate.name!r} has a standard gate's name, or holds one that has; rename it")
+    renamed = Gate("renamed", gate.num_qubits, [])
+    renamed.definition = gate.definition.copy()
+    for n, part in changed.items():
+        renamed.definition.data[n] = gate.definition.data[n].replace(operation=part, params=part.params)
+    return renamed

@@ -8,7 +8,7 @@
 
 **Fix.** Only Qiskit's own classes are isolated by default, and only in a plain `BackendDevice`. Such a backend is pickled whole, with the device's run options, for each command, and its process takes the copy if that has changed.
 While it cannot be pickled, or has been replaced by a backend of the provider's own, its commands run in the provider's process, as in the last release.
-With `isolated=True` every command stays in the fork. A backend that cannot be sent whole is then sent each option that can be pickled.
+With `isolated=True` every command stays in the fork. A backend that cannot be sent whole is then sent each option that can be pickled. If it is replaced by another such, commands fail (`test_a_backend_that_its_process_cannot_follow_runs_nothing`).
 
 **Tests.** `test_a_backend_of_the_providers_own_sees_what_its_program_changes`, `test_a_simulator_that_is_isolated_by_default_can_be_replaced`, `test_a_simulator_that_is_isolated_by_default_follows_every_change`, `test_a_simulator_that_is_sent_whole_stays_isolated`.
 

@@ -18,15 +18,16 @@ def run(call, abandoned, write):
 apart, begun = Apart(lambda: None, run), threading.Event()
 threading.Thread(target=apart.run, args=({"id": 1}, threading.Event(), lambda _: begun.set()), daemon=True).start()
 begun.wait()
-if sys.argv[1] == "keeper":
+if sys.argv[1] != "provider":
     os.kill(apart._keeper, signal.SIGKILL)
+if sys.argv[1] == "keeper":
     while not apart.broken:
         time.sleep(0.01)
 os.killpg(0, signal.SIGKILL)
 """
 
 
-@pytest.mark.parametrize("killed", ["provider", "keeper"])
+@pytest.mark.parametrize("killed", ["provider", "keeper", *(["both"] if sys.platform == "linux" else [])])
 def test_nothing_of_a_simulator_outlives_its_provider(killed):
     done = subprocess.run(
         [sys.executable, "-c", PROVIDER, killed], capture_output=True, timeout=45, start_new_session=True

@@ -7,6 +7,7 @@ before there are any, and it forks each worker.
 A worker that computes is told from one that is paused by a signal. Python writes each to a socket without its lock.
 """
 
+import fcntl
 import os
 import signal
 import socket
@@ -156,10 +157,13 @@ def _keep(control: socket.socket, pulse: socket.socket, prepare: Callable[[], No
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     signal.signal(signal.SIGPROF, signal.SIG_DFL)
     prepare()
+    lifeline, held = os.pipe()
     while sockets := socket.recv_fds(control, 1, 1)[1]:
 
         def work(line: int = sockets[0]) -> None:
             control.close()
+            os.close(held)
+            _end_with(lifeline)
             _work(Connection(line), pulse, run)
 
         worker = _fork(work)
@@ -172,6 +176,13 @@ def _keep(control: socket.socket, pulse: socket.socket, prepare: Callable[[], No
         finally:
             _kill(worker)
             os.waitpid(worker, 0)
+
+
+def _end_with(lifeline: int) -> None:
+    """Has Linux end this process's group, however busy, when the pipe's other end closes. No killer may be left."""
+    signal.signal(signal.SIGIO, signal.SIG_DFL)
+    fcntl.fcntl(lifeline, fcntl.F_SETOWN, -os.getpid())
+    fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def _work(server: Connection, pulse: socket.socket, run: Run) -> None:

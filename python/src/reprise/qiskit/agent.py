@@ -38,7 +38,7 @@ _MAX_RESULT_BITS = 1 << 27
 # These compute in the process that calls them. Not all of their packages need be installed.
 _SIMULATORS_PACKAGES = frozenset({"qiskit", "qiskit_aer", "qiskit_ibm_runtime"})
 _LOCAL_SIMULATORS = frozenset({"AerBackend", "BasicSimulator", "GenericBackendV2", "FakeBackendV2"})
-_RUN_OPTION, _WHOLE = "run option ", "the whole backend"
+_RUN_OPTION, _WHOLE, _WHICH = "run option ", "the whole backend", "which backend"
 _log = logging.getLogger("reprise.provider")
 
 
@@ -83,12 +83,12 @@ class BackendDevice(provider.Device):
         self._inherited = self._state() or {}
 
     def _state(self) -> dict[str, bytes] | None:
+        pickled = {_WHICH: pickle.dumps(id(self.backend))}
         if _is_local_simulator(self.backend):
             with suppress(Exception):
-                return {_WHOLE: pickle.dumps((self.backend, self._run_options))}
+                return pickled | {_WHOLE: pickle.dumps((self.backend, self._run_options))}
         if self._isolated_unasked:
             return None  # Its process could miss a change, and give wrong shots.
-        pickled = {}
         run_options = [(_RUN_OPTION + name, value) for name, value in self._run_options.items()]
         for name, value in [*self.backend.options.items(), *run_options]:
             with suppress(Exception):  # An executor, for one, cannot be sent.
@@ -97,6 +97,8 @@ class BackendDevice(provider.Device):
 
     def _adopt(self, state: dict[str, bytes]) -> None:
         changed = {name: pickle.loads(value) for name, value in state.items() if value != self._inherited.get(name)}
+        if changed.pop(_WHICH, None) and _WHOLE not in state:
+            raise RepriseError("the backend was replaced by one that its process cannot be sent; restart the provider")
         if _WHOLE in changed:
             self.backend, self._run_options = changed.pop(_WHOLE)
         for name, value in self._run_options.items():

@@ -10,7 +10,7 @@ A bound in the client cannot see what other clients have queued, so the session 
 but messages. It turns each request's commands into text, which takes an eighth of the memory, and counts that against three eighths of
 `memory_mib`. The rest is for results.
 
-A batch's first message says how many bytes follow, and room is kept for them for a minute, so a batch is taken whole or not at all.
+A batch's first message says how many bytes follow, and room is kept for them for a minute. The door holds them until it has the last, so a batch is taken whole or not at all.
 Each message gets a receipt, and `submit` returns when it has them all. It sends four messages at a time, since untaken ones lie decoded
 in the mailbox. If there is no room, it asks again while room keeps coming free, and gives up after 5 s without any.
 

@@ -11,4 +11,5 @@
 **Tests.** `TestAShotThatNoProgramCanReadFailsItsCommand`, `test_a_shot_that_no_program_can_read_is_not_replaced_by_another`.
 
 **Cost and limits.** Each shot's text is scanned once more. A job of semantics 1 read such a number as a float, and now gets the error too. An agent that is written without the kits must make this check itself.
-A session still makes up for shots that a device leaves out, or that meet a full mailbox.
+
+**Shots that a device leaves out** were made up for as well. They no longer are: the outcome or row has fewer, and Qiskit's sampler, whose arrays need all, fails (`test_shots_that_a_device_leaves_out_are_not_replaced`).

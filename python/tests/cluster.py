@@ -119,7 +119,7 @@ class Cluster:
     def _await_command(self, device: str) -> None:
         """A session tries three windows, and a machine that stalls can miss them all."""
         deadline = time.monotonic() + PATIENCE_S
-        with self.operator.session(device, 1) as session:
+        with self.operator.session(device, 1, retry_unknown=True) as session:
             while True:
                 try:
                     session.run({"omega": [0], "duration": 0.1}, shots=1, timeout=max(deadline - time.monotonic(), 0))

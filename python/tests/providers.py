@@ -99,7 +99,7 @@ class Ones(provider.Device):
     """Measures 1, and says so in the way that its name tells."""
 
     def run(self, command):
-        for _ in range({"live": command.shots, "half": command.shots // 2}.get(self.name, 0)):
+        for _ in range({"live": command.shots, "half": (half := command.shots // 2), "choosy": half}.get(self.name, 0)):
             command.shot(bits="1")
         for _ in range(command.shots if self.name == "rich" else 0):
             command.shot(bits="1", volts=0.5)
@@ -108,6 +108,7 @@ class Ones(provider.Device):
             "rich": {"counts": {"1": command.shots}, "ticket": command.id},
             "sifted": {"counts": {"1": command.shots // 2}},
             "mute": {},
+            "choosy": {},
         }.get(self.name, provider.Sampled(["1"] * command.shots))
 
     check = Scripted.check
@@ -249,7 +250,7 @@ if kind == "dial":
 elif kind == "tally":
     provider.serve([tally()], node, cluster)
 elif kind == "odd":
-    ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half")]
+    ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half", "choosy")]
     others = [Scripted("scripted", 1, "analog"), Speller("speller", 10), Forwarder("forwarder", 1)]
     provider.serve(others + ones, node, cluster)
 else:

@@ -101,6 +101,14 @@ def test_a_batch_runs_in_one_session(client, noiseless):
     assert len(list(client.jobs())) == 1
 
 
+def test_a_failed_circuit_leaves_the_rest_of_its_batch_readable(client, noiseless):
+    flip, wide = cirq.Circuit(cirq.X(A), cirq.measure(A)), cirq.Circuit(cirq.measure(*cirq.LineQubit.range(40)))
+    with client.session("alpha/q0") as session, pytest.raises(reprise.DeviceError, match=r"circuit 1 .*partial=True"):
+        Sampler(session).run_batch([flip, cirq.Circuit(cirq.H.on_each(wide.all_qubits())) + wide, flip])
+    want = cirq.Simulator().run_sweep(flip, None)
+    assert Sampler(client=client).retrieve(session.batches()[0].id, partial=True) == [want, [], want]
+
+
 def test_a_sampler_joins_its_owners_booking(client, noiseless):
     with client.book("alpha/q1", 600) as booking:
         result = Sampler("alpha/q1", client=client).run(cirq.Circuit(cirq.X(A), cirq.measure(A, key="m")))

@@ -168,3 +168,18 @@ def test_a_qiskit_job_that_got_no_time_is_an_error(client):
     job = get_backend(client=client, seconds=timedelta(days=8)).run(QuantumCircuit(1, 1))
     status = job.batch.session.job.wait(60)
     assert (job.status(), status.state) == (JobStatus.ERROR, "failed") and "limit" in status.error
+
+
+def test_a_close_in_a_finally_does_not_hide_an_exception(client):
+    failing, recovering = client.session(), client.session()
+    with pytest.raises(ZeroDivisionError):
+        try:
+            raise ZeroDivisionError
+        finally:
+            failing.close()
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        recovering.close()
+    assert "raised ZeroDivisionError" in failing.job.wait(60).error
+    assert recovering.job.wait(60).state == "succeeded"

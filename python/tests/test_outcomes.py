@@ -210,9 +210,15 @@ def test_a_continuation_cuts_a_stream_where_its_job_did(client, odd):  # noqa: F
     assert job.continue_with(source=LATE_READER).result(60) == shots, "it was cut elsewhere"
 
 
-def test_missing_shots_are_named_if_the_rest_cannot_be_joined(run):
+def test_shots_that_a_device_leaves_out_are_not_replaced(run, backend):
     outcome = run("scripted", {"powers": [1, 2], "once": {"energy": -1}}, 3, stream=True)
-    assert "only 2 of 3 shots came singly" in str(outcome.error)
+    assert (outcome.error, outcome.value, [shot["word"] for shot in outcome.shots]) == (None, {"energy": -1}, [2, 4])
+    assert run("choosy", MEASURE, 10, stream=True).counts == {"1": 5}
+    assert MANY // 3 < len(run("choosy", MEASURE, MANY, stream=True).shots) <= MANY // 2
+    rows = run("choosy", reprise.Command(DIAL, {"a": [0, 1]}), 10, stream=True).rows
+    assert [row.counts for row in rows] == [{"1": 5}] * 2
+    with pytest.raises(QiskitError, match="gave 5 of 10 shots"):
+        Sampler(backend("choosy")).run([ONE], shots=10).result(60)
 
 
 def test_an_analog_outcome_without_its_shots_fails(run):
@@ -310,3 +316,38 @@ def test_a_scripts_sweep_runs_no_row_twice_when_its_agent_dies(odd, tmp_path):
 def test_each_command_has_a_seed_of_its_own(run):
     seeds = {run("scripted", {"seed": True}, 1).value for _ in range(3)}
     assert len(seeds) == 3 and all(0 <= seed < 2**63 for seed in seeds)
+
+
+@pytest.mark.parametrize(
+    ("options", "error", "runs"), [({}, "outcome_unknown", "012345"), ({"retry_unknown": True}, None, "0123455678")]
+)
+def test_a_command_that_may_have_run_is_repeated_only_if_asked(client, odd, options, error, runs):  # noqa: F811
+    before = len(odd.runs())
+    with client.session("odd/speller", **options) as session:
+        with odd.being("stuck"):
+            batch = session.submit([reprise.Command("", {"n": range(9)})], shots=2)
+            eventually(lambda: "5" in odd.runs()[before:] and len(batch.rows_so_far().get(0, ())) == 5)
+            odd.agent().kill()
+            odd.stop()
+        odd.start()
+        assert batch.result(90)[0].error == error
+    assert odd.runs()[before:] == list(runs)
+    odd.await_up()
+
+
+def test_a_sweep_that_moves_names_each_device_and_lends_no_settings(grid, client, odd):  # noqa: F811
+    admin, command = grid.operator.admin, reprise.Command("input float n; " + MEASURE, {"n": range(100)}, shots=10)
+    admin.tune("alpha", shot_s=0.005)
+    admin.fail("odd/speller")
+    eventually(lambda: client.device("odd/speller").down)
+    with client.session(move=True, needs={"providers": ["alpha", "odd"], "qubits": 10}) as session:
+        batch = session.submit([command])
+        first = eventually(batch.rows_so_far)[0][0]
+        admin.fail("alpha")
+        admin.restore("odd/speller")
+        (outcome,) = batch.result(60)
+    admin.restore("alpha")
+    admin.tune("alpha", shot_s=0.000002)
+    assert outcome.device.startswith(first.device + ", ") and outcome.device.endswith(", odd/speller")
+    assert first.settings and (outcome.settings, outcome.later_settings[-1]) == (first.settings, None)
+    assert {row.settings for row in outcome.rows if row.device == "odd/speller"} == {None}

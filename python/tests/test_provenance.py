@@ -123,3 +123,20 @@ def test_a_command_in_pieces_names_each_of_its_settings(client, tune):
         (long,), short = batch.result(60), session.run(BELL, timeout=60)
     assert [each["readout_error"] for each in (long.settings, *long.later_settings)] == [0.1, 0.2]
     assert (short.settings, short.later_settings) == (long.later_settings[0], [])
+
+
+def test_a_command_that_keeps_losing_its_shots_to_moves_is_given_up(client, admin, fail):
+    for provider in ("alpha", "beta"):
+        admin.tune(provider, shot_s=0.001)
+    session = client.session(move=True)
+    batch, left = session.submit([BELL], shots=50_000, stream=True), []
+
+    def streaming():
+        return next((each.device for each in session.job.commands() if each.streamed and each.device not in left), None)
+
+    for _ in range(3):
+        left.append(eventually(streaming))
+        fail(left[-1])
+    for provider in ("alpha", "beta"):
+        admin.tune(provider, shot_s=0.000002)
+    assert batch.result(60)[0].error == "revoked"

@@ -27,7 +27,7 @@ from qiskit.quantum_info import SparsePauliOp, Statevector
 import reprise
 import reprise.cirq
 from reprise.qiskit import Estimator, Sampler, get_backend
-from reprise.qiskit.agent import _awaited, serve
+from reprise.qiskit.agent import BackendDevice, _awaited, serve
 
 FLIP = "qubit[2] q; bit[2] c; x q[0]; c = measure q;"
 ENDLESS = "qubit q; bit c; while (!c) { z q; c = measure q; } x q; c = measure q;"
@@ -259,6 +259,18 @@ def test_a_simulator_that_is_isolated_by_default_follows_every_change(client, la
     assert outcome.counts == {"1": 5}
 
 
+def test_a_backend_that_its_process_cannot_follow_runs_nothing():
+    class Own(GenericBackendV2):
+        pass
+
+    device, forked = BackendDevice("own", first := Own(2), isolated=True), BackendDevice("own", first)
+    forked._inherited = device._state()
+    forked._adopt(device._state())
+    device.backend = Own(2)
+    with pytest.raises(reprise.RepriseError, match="was replaced"):
+        forked._adopt(device._state())
+
+
 def test_a_simulator_that_is_sent_whole_stays_isolated(client, lab):
     with client.session("lab/stock", 3) as session:
         (outcome,) = session.submit([ENDLESS], shots=1).result(60)
@@ -457,7 +469,7 @@ def test_each_command_reaches_aer_at_most_once_through_kills_and_restarts(client
         return "qubit[6] q; bit[6] c;" + "".join(f"x q[{i}];" for i in range(6) if n >> i & 1) + "c = measure q;"
 
     before, faults = len(lab.runs()), [kill_provider, kill_agent, restart_leader, pause_agent]
-    with client.session("lab/aer", 600) as session:
+    with client.session("lab/aer", 600, retry_unknown=True) as session:
         for k, fault in enumerate(faults):
             numbers, ran = range(10 * k, 10 * k + 10), len(lab.runs())
             with lab.being("hold"):

@@ -119,23 +119,26 @@ def test_a_command_that_the_job_cannot_read_is_refused(client, before):
         assert repr(session.submit([Command(BELL, label=label)]).result(60)[0].label) == repr(label)
 
 
-def test_an_interrupted_submit_leaves_no_part_of_a_batch_to_run(client, monkeypatch):
-    booking = far_booking(client)
-    send = booking._channel.send
+@pytest.mark.parametrize("ending", [KeyboardInterrupt, SystemExit], ids=["interrupted", "dead"])
+def test_a_submit_that_is_cut_off_leaves_no_part_of_a_batch_to_run(client, monkeypatch, ending):
+    session = client.session()
+    send = session._channel.send
 
-    def interrupted(*arguments):
+    def cut_off(*arguments):
         send(*arguments)
-        raise KeyboardInterrupt
+        raise ending
 
-    monkeypatch.setattr(booking._channel, "send", interrupted)
-    with pytest.raises(KeyboardInterrupt):
-        booking.submit([LARGE] * 20)
-    (part,) = eventually(booking.batches)
-    assert {outcome.error for outcome in eventually(part.so_far).values()} == {"cancelled"}
+    with monkeypatch.context() as patch, pytest.raises(ending):
+        patch.setattr(session._channel, "send", cut_off)
+        session.submit([LARGE] * 20)
+    with client.attach(session.id) as other:
+        later = other.submit([BELL])
+    assert [batch.id for batch in session.batches()] == [later.id]
+    assert len(list(session.job.commands())) == 1
 
 
 @pytest.mark.parametrize("use", [lambda s: s.submit([BELL]), reprise.Session.hold, reprise.Session.close])
-def test_a_submit_that_loses_the_cluster_names_its_part_and_the_next_call_cancels_that(client, monkeypatch, use):
+def test_a_submit_that_loses_the_cluster_names_its_batch_and_the_next_call_cancels_that(client, monkeypatch, use):
     booking = far_booking(client)
     call, sends = booking._transport.call, []
 
@@ -151,12 +154,23 @@ def test_a_submit_that_loses_the_cluster_names_its_part_and_the_next_call_cancel
         with pytest.raises(reprise.Unavailable, match="no node answers") as raised:
             booking.submit([LARGE] * 20)
     use(booking)
-    (part,) = eventually(booking.batches)
-    assert f"batch {part.id} " in str(raised.value)
+    batch = eventually(booking.batches)[0]
+    assert f"batch {batch.id} " in str(raised.value)
     # The second send was in doubt, and has been repeated whole.
-    eventually(lambda: sum(sends) < len(part.so_far()) == 20)
-    assert {outcome.error for outcome in part.so_far().values()} == {"cancelled"}
+    eventually(lambda: sum(sends) < len(batch.so_far()) == 20)
+    assert {outcome.error for outcome in batch.so_far().values()} == {"cancelled"}
     booking.cancel()
+
+
+def test_a_queued_batch_is_found_and_a_mistyped_one_is_not(client):
+    booking = far_booking(client)
+    batch = booking.submit([BELL] * 2)
+    assert [each.id for each in booking.batches()] == [batch.id]
+    found, mistyped = client.batch(batch.id), client.batch(batch.id + "f")
+    with pytest.raises(reprise.NotFound, match="no batch"):
+        mistyped.result(60)
+    with pytest.raises(TimeoutError, match="0 of 2"):
+        found.result(1)
 
 
 def test_a_session_that_has_ended_takes_nothing(client):

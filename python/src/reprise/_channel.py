@@ -5,7 +5,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from ._fork import PerProcess
 from ._listener import Inbox, Listener
@@ -49,6 +49,13 @@ class _Looks:
     @property
     def due(self) -> bool:
         return time.monotonic() >= self.due_at
+
+
+class Refusable(Protocol):
+    """What a wait for replies may turn out to be in vain for."""
+
+    def check(self, deadline: Deadline) -> None:
+        """Raises ApiError if no reply will come."""
 
 
 class Posted:
@@ -189,11 +196,15 @@ class Channel(PerProcess):
         self._sender.send([value], self._part, key, tag, want_reply=False)
         self._looks.soon()
 
+    def has_read(self, epoch: int) -> bool:
+        """Says whether every reply through an epoch has been handed over."""
+        return self._log.through_epoch >= epoch
+
     def change_address(self) -> None:
         """Has the replies to later messages sent to a new address."""
         self._sender = self._sender.successor()
 
-    def wait(self, find: Callable[[], T | None], keep: Keep, deadline: Deadline, posted: Posted | None) -> T | None:
+    def wait(self, find: Callable[[], T | None], keep: Keep, deadline: Deadline, posted: Refusable | None) -> T | None:
         """Gives replies to ``keep`` until ``find`` returns something, or the deadline has passed.
 
         One thread at a time is in ``keep``. It raises JobEnded once the job and those named have no more replies.

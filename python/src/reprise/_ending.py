@@ -4,9 +4,11 @@ To get the exit status, CPython reads that exception's `code` once no frame is l
 It never guesses: see journal/bugs/failed-work-read-as-a-success.md for the ways that did.
 """
 
+import ast
 import dis
 import functools
 import gc
+import linecache
 import sys
 import threading
 from typing import NoReturn
@@ -71,3 +73,21 @@ def fatal_error() -> BaseException | None:
     if isinstance(error := getattr(sys, "last_value", None), BaseException):
         return error
     raise UnknownEnding
+
+
+def passing_through_finally() -> BaseException | None:
+    """The exception for which the caller's ``finally`` is running. One that an ``except`` has caught is no failure."""
+    error = sys.exception()
+    if error is None or (raised := error.__traceback__) is None:
+        return None
+    frame = raised.tb_frame  # The exception has come this far.
+    try:
+        tree = ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
+    except (SyntaxError, ValueError):
+        return None
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Try | ast.TryStar) and node.finalbody:
+            begins = node.finalbody[0].lineno
+            if node.lineno <= raised.tb_lineno < begins <= frame.f_lineno <= (node.end_lineno or begins):
+                return error
+    return None

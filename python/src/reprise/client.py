@@ -29,7 +29,7 @@ from .job import Job
 from .past import Counterfactual
 from .queueing import QueueOptions, Share, split_options
 from .runs import Filters, Runs, find_runs
-from .session import Batch, Session, Together
+from .session import WHOLE_BATCHES, Batch, Session, Together
 from .studies import Array
 from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
@@ -68,7 +68,15 @@ Arguments = Mapping[str, object] | Sequence[object] | None
 """A program's are a dict, and a script's are the words of its command line."""
 
 
-class SessionOptions(JobOptions, QueueOptions, total=False):
+class BookingOptions(JobOptions, total=False):
+    """Those of any job that runs a client's commands."""
+
+    # Runs a command again after outcome_unknown. Off, as the equipment may then act twice: set it for commands
+    # that leave nothing behind (journal/bugs/a-session-ran-a-command-twice.md).
+    retry_unknown: bool
+
+
+class SessionOptions(BookingOptions, QueueOptions, total=False):
     """Those of a job that waits in the queue."""
 
 
@@ -92,7 +100,7 @@ def connect(
 class Client(Portable):
     """A connection to a cluster, from :func:`connect`. It is safe for concurrent use.
 
-    It can be pickled, as can all that comes from it. The pickle holds the token.
+    It can be pickled, as can all that comes from it. The pickle holds no token, so its reader needs client.json.
     """
 
     _job_type: type[Job] = Job
@@ -281,7 +289,7 @@ class Client(Portable):
         *,
         at: datetime | None = None,
         expire: Seconds = 60,
-        **options: Unpack[JobOptions],
+        **options: Unpack[BookingOptions],
     ) -> Session:
         """Books the next free window, or the one that starts ``at``. Raises DeviceError if it is refused.
 
@@ -304,7 +312,7 @@ class Client(Portable):
         *,
         at: datetime | None = None,
         expire: Seconds = 60,
-        **options: Unpack[JobOptions],
+        **options: Unpack[BookingOptions],
     ) -> Together:
         """Books several devices for the same time, all or none, and returns a session like ``book``'s for each."""
         if isinstance(devices, str) or not devices:
@@ -318,20 +326,26 @@ class Client(Portable):
             on_failure.pop_all()
         return sessions
 
-    def _open_session(self, device: str, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> Session:
+    def _open_session(
+        self, device: str, seconds: Seconds, rules: Mapping[str, object], options: BookingOptions
+    ) -> Session:
         return self._open_sessions(seconds, {**self._target(device), **rules}, options)[0]
 
     def _target(self, device: str) -> dict[str, str]:
         return {"device": device, "domain": device if device in ("quantum", "analog") else self.device(device).domain}
 
-    def _open_sessions(self, seconds: Seconds, rules: Mapping[str, object], options: JobOptions) -> list[Session]:
+    def _open_sessions(self, seconds: Seconds, rules: Mapping[str, object], options: BookingOptions) -> list[Session]:
         if seconds_of(seconds) == 0:
             raise ValueError("a window needs more than 0 seconds")
         room = int(((options.get("memory_mib") or _DEFAULT_MEMORY_MIB) << 20) * _QUEUE_SHARE)
-        return self._start_sessions({"seconds": seconds_of(seconds), "room": room, "move": False, **rules}, options)
+        args, job_options = {"seconds": seconds_of(seconds), "room": room, "move": False, **rules}, options.copy()
+        if job_options.pop("retry_unknown", False):
+            args["retry_unknown"] = True
+        return self._start_sessions(args, job_options)
 
     def _start_sessions(self, args: Json, options: JobOptions) -> list[Session]:
         """Returns one for each device that the arguments of session.star ask for."""
+        args = args | {WHOLE_BATCHES: True}
         source = "\n".join(files(__package__).joinpath(name).read_text(encoding="utf-8") for name in _SESSION_FILES)
         job, counted = self._submit(_SESSION_PROGRAM, source, args, None, options), (os.getpid(), count(1))
         sessions = [Session(self._transport, job, args, key) for key in range(len(args.get("together", [args])))]
@@ -356,7 +370,7 @@ class Client(Portable):
         parts = re.fullmatch(r"([0-9]+)-([0-9a-f]+)", id)
         if not parts:
             raise ValueError(f"{id!r} is not the id of a batch, which looks like '12-9f3c0d1e5a7b'")
-        return self.attach(int(parts[1]))._batch(int(parts[2], 16))
+        return self.attach(int(parts[1]))._named_batch(int(parts[2], 16))
 
     def devices(self) -> list[Device]:
         return [Device._parse(device) for device in self._transport.call("ListDevices", {}).get("devices", ())]

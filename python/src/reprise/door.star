@@ -3,7 +3,7 @@
 # The main process is the door. It never waits for anything but messages, so the mailbox does not fill while
 # a session waits for a device. It alone decides that a session is over, so none ends with commands that were taken.
 
-# Room is kept this long for a batch's next message.
+# A batch's room and its first messages are kept at least this long for its next one.
 PROMISE_LIFE = 60.0
 
 def end_if_idle(queue, rule):
@@ -19,24 +19,30 @@ def refuse(m, why, free):
         reply(m.origin, dict(index = m.value["first"] + i, total = m.value["total"], label = command["label"], error = "limit: the session is " + why), tag = m.tag)
 
 def admit(room, queue, m):
-    """Queues commands as text, which takes a fraction of their memory, unless there is no room."""
+    """Queues commands as text, which takes a fraction of their memory, unless there is no room. A batch is kept until it is whole."""
     request = dict(m.value, commands = json.encode(m.value["commands"]))
     size, later = size_of(request), request.get("later", 0)
-    room["kept"] = {tag: kept for tag, kept in room["kept"].items() if kept[1] > now()}
-    expected = room["kept"].pop(m.tag, None)
-    free = room["free"] - sum([kept[0] for kept in room["kept"].values()])
+    earlier = room["kept"].pop(m.tag, None)
+    room["kept"] = {tag: kept for tag, kept in room["kept"].items() if kept["until"] > now()}
+    batch = earlier or dict(requests = [], size = 0, next = 0)
+    free = room["free"] - sum([kept["size"] + kept["later"] for kept in room["kept"].values()])
 
     # The client's text is not quite this program's, so what it said would come may be a little more.
-    if size + later > free + (room["slack"] if expected else 0):
+    if batch["size"] + size + later > free + (room["slack"] if earlier else 0) or ("later" in request and request["first"] != batch["next"]):
         refuse(m, "full", free)
         return
+    batch["requests"].append(request)
+    batch.update(size = batch["size"] + size, later = later, next = request["first"] + len(m.value["commands"]), until = now() + PROMISE_LIFE)
     if later:
-        room["kept"][m.tag] = (later, now() + PROMISE_LIFE)
-    room["free"] -= size
-    queue["requests"] += 1
-    send(queue["pid"], request, tag = m.tag, origin = m.origin)
-    if "later" in request:
+        room["kept"][m.tag] = batch
         reply(m.origin, {"first": request["first"]}, tag = -m.tag)
+        return
+    room["free"] -= batch["size"]
+    queue["requests"] += len(batch["requests"])
+    if "later" in request:
+        reply(m.origin, {"first": request["first"], "total": request["total"]}, tag = -m.tag)
+    while batch["requests"]:
+        send(queue["pid"], batch["requests"].pop(0), tag = m.tag, origin = m.origin)
 
 def take_request(room, queues, m):
     queue = queues[m.key % len(queues)]

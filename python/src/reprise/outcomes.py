@@ -8,11 +8,11 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, groupby
 from typing import Any
 
 from . import _display
-from ._channel import Posted
+from ._channel import Refusable
 from ._wire import Json
 from .errors import DeviceError
 from .packed import PackedShots
@@ -28,6 +28,7 @@ class Outcome:
     ran in pieces, ``later_settings`` has those that followed.
 
     A sweep has an outcome for each of its ``rows``. If it failed, those are the ones that finished, from the first on.
+    If they ran on several devices, ``device`` names each, with commas.
     """
 
     value: Any
@@ -74,7 +75,7 @@ class _Answers:
         self.total, self.pid = total, os.getpid()
         self.outcomes: dict[int, Outcome] = {}
         self.hold: Json | None = None
-        self.posted: Posted | None = None
+        self.posted: Refusable | None = None
         """The request, if the job may yet reject it."""
         self._shots: dict[int, list[Any]] = {}
         self._noisy: dict[int, list[int]] = {}
@@ -88,6 +89,9 @@ class _Answers:
     def complete(self) -> bool:
         return self.hold is not None or len(self.outcomes) == self.total
 
+    def note(self, receipt: Json) -> None:
+        self.total = self.total or receipt.get("total")
+
     def add(self, number: int, body: Json) -> None:
         if (index := body.get("index")) is None:
             self.hold = body
@@ -97,7 +101,8 @@ class _Answers:
             # A command that moves to another device starts from shot 0.
             if body["from"] == 0:
                 self._parts.pop(index, None)
-            self._shots.setdefault(index, [])[body["from"] :] = body["shots"]
+            if body["from"] <= len(shots := self._shots.setdefault(index, [])):
+                shots[body["from"] :] = body["shots"]
             noisy = self._noisy.setdefault(index, [])
             noisy[bisect_left(noisy, body["from"]) :] = body.get("noisy", ())
         elif "settings" in body:
@@ -107,21 +112,28 @@ class _Answers:
         elif "total" not in body:
             self._labels[index] = body["label"]
         elif index not in self.outcomes:
-            shots = self._shots.get(index, [])
             self.total = body["total"]
-            self.outcomes[index] = Outcome(
-                value=_whole(body.get("value"), self._parts.get(index, {}).values(), shots),
-                error=body["error"],
-                device=body.get("device"),
-                noisy=body.get("noisy", False),
-                label=body["label"],
-                shots=shots,
-                noisy_shots=self._noisy.get(index, []),
-                rows=list(self._joined(self._rows.get(index, {}).values())),
-                **self._under(body.get("under", ())),
-            )
+            self.outcomes[index] = self._outcome(index, body)
             for ahead in self._shots, self._noisy, self._parts:
                 ahead.pop(index, None)
+
+    def _outcome(self, index: int, body: Json) -> Outcome:
+        shots, parts = self._shots.get(index, []), self._parts.get(index, {})
+        rows = list(self._joined(self._rows.get(index, {}).values()))
+        error, came = body["error"], {"rows": len(rows), "parts": len(parts), "shots": len(shots)}
+        for what, sent in body.get("after", {}).items():
+            if not error and came[what] < sent:
+                error = f"incomplete: only {came[what]} of its {sent} {what} have come; read it again with Client.batch"
+        origin = {"device": body.get("device"), **self._under(body.get("under", ()))}
+        return Outcome(
+            value=_whole(body.get("value"), parts.values(), shots),
+            error=error,
+            label=body["label"],
+            shots=shots,
+            noisy_shots=self._noisy.get(index, []),
+            rows=rows,
+            **((provenance(rows) if rows else origin) | {"noisy": body.get("noisy", False)}),
+        )
 
     def share_rows(self, later: "_Answers", replies: int) -> None:
         """Takes the rows that were among the first so many replies of other answers."""
@@ -137,21 +149,44 @@ class _Answers:
         return sweeps
 
     def _under(self, ids: Iterable[str]) -> Json:
-        settings = [self._settings[each] for each in dict.fromkeys(ids)]
-        return {"settings": settings[0] if settings else None, "later_settings": settings[1:]}
+        return _first_and_later([self._settings.get(each) for each in dict.fromkeys(ids)])
 
     def _joined(self, replies: Iterable[Json]) -> Iterator[Outcome]:
-        """Yields the rows that are whole. One that moves to another device starts from shot 0."""
+        """Yields the rows that are whole, up to any gap. One that moves to another device starts from shot 0."""
         pieces: list[Json] = []
+        row = 0
         for reply in replies:
             if "from" not in reply:
                 pieces = []
+            if reply["row"] != row or ("from" in reply and not _goes_on(pieces, reply["from"])):
+                return
             pieces.append(reply)
             if "more" not in reply:
+                row += 1
                 value = _row_value([piece["part"] for piece in pieces])
                 shots = PackedShots(value["packed"], value["registers"]) if "packed" in value else []
                 noisy, under = any("noisy" in piece for piece in pieces), chain(*(piece["under"] for piece in pieces))
                 yield Outcome(value, None, reply["device"], noisy, None, shots, **self._under(under))
+
+
+def _goes_on(pieces: list[Json], shot: int) -> bool:
+    """A session of an earlier release says only that there is more."""
+    return bool(pieces) and "more" in pieces[-1] and pieces[-1].get("to", shot) == shot
+
+
+def _first_and_later(settings: Sequence[Any]) -> Json:
+    return {"settings": settings[0] if settings else None, "later_settings": list(settings[1:])}
+
+
+def provenance(outcomes: Sequence[Outcome]) -> Json:
+    """Where and how outcomes were made, under an Outcome's names. Several devices are named with commas."""
+    reported = (each for outcome in outcomes for each in (outcome.settings, *outcome.later_settings))
+    names = (name for outcome in outcomes if outcome.device for name in outcome.device.split(", "))
+    return {
+        "device": ", ".join(dict.fromkeys(names)) or None,
+        **_first_and_later([each for each, _ in groupby(reported)]),
+        "noisy": any(outcome.noisy for outcome in outcomes),
+    }
 
 
 def _row_value(parts: list[Json]) -> Json:

@@ -14,13 +14,13 @@ from itertools import chain
 from typing import Any, Self
 
 from ._channel import Channel
-from ._ending import is_clean_exit
+from ._ending import is_clean_exit, passing_through_finally
 from ._farewell import error_text, left_open
 from ._inputs import Inputs, encode_inputs
 from ._pickling import Portable, Recipe
 from ._transport import Transport
 from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
-from .errors import ApiError, DeviceError, JobEnded, JobFailed, RepriseError, Unavailable
+from .errors import ApiError, DeviceError, JobEnded, JobFailed, NotFound, RepriseError, Unavailable
 from .job import Job
 from .outcomes import Outcome, _Answers
 from .records import LogReader, Record, records_of
@@ -29,6 +29,8 @@ Program = str | Mapping[str, Any]
 """OpenQASM text for a quantum device, or a dict for an analog one."""
 
 MAX_SHOTS = 1_000_000
+WHOLE_BATCHES = "whole_batches"
+"""Marks the arguments of a session whose receipts say that a batch is whole."""
 _MESSAGE_BYTES = 512 << 10
 _MAX_BATCH_BYTES = 64 << 20
 # The rest of a message is for what goes around a command, or around its label in a reply.
@@ -84,6 +86,21 @@ def _only_own(requests: dict[int, _Answers], reattached: bool) -> bool:
     return not reattached and all(answers.pid == os.getpid() for answers in requests.copy().values())
 
 
+class _Sought:
+    """A batch that a user has named by its id. Its session's log has a receipt for it by now, if it exists."""
+
+    def __init__(self, session: "Session", tag: int) -> None:
+        self._channel, self._answers, self._id = session._channel, session._answers(tag), _batch_id(session.id, tag)
+        self._transport, self._sealed = session._transport, 0
+
+    def check(self, deadline: Deadline) -> None:
+        if self._answers.total is not None or not self._channel.has_read(1):
+            return
+        self._sealed = self._sealed or int(self._transport.call("GetCluster", {}, deadline=deadline).get("epoch", 0))
+        if self._sealed and self._channel.has_read(self._sealed + 1):
+            raise NotFound("not_found", f"there is no batch {self._id}; Session.batches() lists a session's")
+
+
 class Batch:
     """Commands that were submitted together. ``Client.batch(id)`` finds them again."""
 
@@ -102,7 +119,7 @@ class Batch:
 
     @property
     def total(self) -> int | None:
-        """How many commands it has. One that was found again knows that from its first outcome on."""
+        """How many commands it has. One that was found again knows that once it has been asked for a result."""
         return self._answers.total
 
     def done(self) -> bool:
@@ -361,19 +378,17 @@ class Session(Portable):
             return refused
 
         try:
-            # The first message asks for room for all, so that a batch is taken whole or not at all.
-            if refused := refusal(messages[:1]):
-                return int(refused["free"])
-            for start in range(1, len(messages), _MAX_UNTAKEN_MESSAGES):
-                if refused := refusal(messages[start : start + _MAX_UNTAKEN_MESSAGES]):
-                    raise self._full(refused["free"])
+            # The first message asks for room for all. The session runs none of them until it has the last.
+            for start in range(1 - _MAX_UNTAKEN_MESSAGES, len(messages), _MAX_UNTAKEN_MESSAGES):
+                if refused := refusal(messages[max(start, 0) : start + _MAX_UNTAKEN_MESSAGES]):
+                    return int(refused["free"])
         except (ApiError, KeyboardInterrupt) as error:
             if len(messages) > 1:
                 self._partial.add(tag)
                 if isinstance(error, Unavailable):
-                    part = f"part of batch {_batch_id(self.id, tag)} may have been taken"
+                    doubt = f"batch {_batch_id(self.id, tag)} may have been taken"
                     advice = "it runs until the next submit, run, hold or close of this session cancels it"
-                    raise Unavailable(error.code, f"{error}; {part}, and {advice}") from error
+                    raise Unavailable(error.code, f"{error}; {doubt}, and {advice}") from error
                 with suppress(RepriseError):  # The first error is the one to show.
                     self._cancel_partial()
             raise
@@ -385,7 +400,7 @@ class Session(Portable):
             self._partial.discard(tag)
 
     def batches(self) -> list[Batch]:
-        """Reads from the job's log every batch that has an outcome so far, oldest first."""
+        """Reads from the job's log every batch that it has taken, oldest first."""
         self._channel.check_history()
         reader = self
         if not self._reattached or "together" in self._args:  # The log does not say whose a batch is.
@@ -398,9 +413,20 @@ class Session(Portable):
     def _batch(self, tag: int) -> Batch:
         return _found_batch(self, tag)
 
+    def _named_batch(self, tag: int) -> Batch:
+        """Waiting for one that does not exist raises NotFound, unless an earlier release opened the session."""
+        if self._args.get(WHOLE_BATCHES):
+            self._answers(tag).posted = _Sought(self, tag)
+        return self._batch(tag)
+
     def close(self) -> None:
-        """Ends the session once its queued commands have run, without waiting. Their outcomes stay readable."""
+        """Ends the session once its queued commands have run, without waiting. Their outcomes stay readable.
+
+        In a ``finally`` that an exception has led to, it also logs that, and the session then fails.
+        """
         if not self._closed:
+            if (error := passing_through_finally()) and not is_clean_exit(error):
+                self._tell({"raised": error_text(error)})
             self._cancel_partial()
             self._tell({"close": True})
             self._mark_closed()
@@ -473,6 +499,8 @@ class Session(Portable):
     def _file(self, reply: Json, _epoch: int) -> None:
         if (tag := int(reply.get("tag", 0))) < 0:
             _note_receipt(self._receipts, reply)
+            if self._reattached:
+                self._answers(-tag).note(decode_payload(reply["payload"]))
         # A client that reattached may yet be asked for any batch, so it keeps them all.
         elif answers := self._answers(tag) if self._reattached else self._open.get(tag):
             answers.add(int(reply["number"]), decode_payload(reply.get("payload")))
@@ -485,9 +513,10 @@ class Session(Portable):
 
 
 def tags_in(records: Iterable[Record]) -> list[int]:
-    """The tags of the batches that a session's records answer, oldest first."""
+    """The tags of the batches that a session's records take or answer, oldest first."""
     replies = (record.fields for record in records if "payload" in record.fields)
-    return list(dict.fromkeys(reply.get("tag", 0) for reply in replies if "index" in reply["payload"]))
+    tags = (abs(reply.get("tag", 0)) for reply in replies if "index" in reply["payload"] or "total" in reply["payload"])
+    return list(dict.fromkeys(tags))
 
 
 def _encode(command: Command, default_shots: int, stream: bool = False) -> Json:

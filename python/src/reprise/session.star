@@ -4,7 +4,7 @@
 # Requests                                           Replies, under the request's tag
 #   {"hold": true}                                     {"window": {...}} or {"error": ...}
 #   {"commands": [...], "first", "total", "stream"}    for each command: {"index", "total", "label",
-#                                                        "device", "noisy", "under", "value" or "error"};
+#                                                        "device", "noisy", "under", "value" or "error", "after"};
 #                                                        before it, if streamed: {"index", "from", "shots", "noisy"}
 #                                                        or if split or large: {"index", "part"}
 #                                                        or if it has "rows", those of sweeps.star
@@ -15,7 +15,7 @@
 #   {"exited": true, or the exception that ended it}   none
 #
 # Commands with "later", the bytes of their batch that are still to come, get a receipt at once, under the negated tag:
-# {"first"} if they are taken, and with "refused" if they are not. Room for the later ones is kept.
+# {"first"}, with "refused" if they are not taken, and with "total" if they complete their batch. None of a batch runs until then.
 #
 # Commands with "then", a number of seconds, go on in turns of that length, under their "queue" options, if they outlast a booking.
 # With "device" too, they run on no other. "needs" and "unfit" choose the device of a turn.
@@ -67,21 +67,26 @@ def log(event, **details):
 def no_progress():
     """Of the shots that are "done", the outcomes of pieces have "covered" some, each with the same "sums".
 
-    They came "singly" or not, and are "bare" if one of them had no bits.
+    They came "singly" or not, and are "bare" if one of them had no bits. The device has "left_out" others. So many "parts" have been sent.
     """
-    return dict(done = 0, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
+    return dict(done = 0, left_out = 0, parts = 0, spare = False, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
 
 def tasks_of(request):
-    """A task asks for at "most" so many of its command's shots at once, which may grow back to "regain". It is "oversized" if one of them fits in no reply."""
-    tasks = [
-        dict(index = request.value["first"] + i, command = c, attempts = 0, oversized = False, most = c["shots"], regain = 0, device = None, **no_progress())
-        for i, c in enumerate(json.decode(request.value["commands"]))
-        if c
-    ]
-    for task in tasks:
-        if "begun" in task["command"]:
-            task.update(task["command"]["begun"], done = task["command"]["begun"]["rows"] * task["command"]["shots"])
-    return tasks
+    """A request may have thousands, so each gets the rest of its entries only as it is begun."""
+    return [dict(index = request.value["first"] + i, command = c) for i, c in enumerate(json.decode(request.value["commands"])) if c]
+
+def begun(task):
+    """A task asks for at "most" so many of its command's shots at once, which may grow back to "regain". It is "oversized" if one of them fits in no reply.
+
+    It has had so many "moves" that threw shots away.
+    """
+    if "done" in task:
+        return task
+    command = task["command"]
+    task = dict(task, attempts = 0, moves = 0, oversized = False, most = command["shots"], regain = 0, device = None, **no_progress())
+    if "begun" in command:
+        task.update(command["begun"], done = command["begun"]["rows"] * command["shots"])
+    return task
 
 def size_of(request):
     return REQUEST_BYTES + len(request["commands"])
@@ -108,6 +113,8 @@ def answer(request, task, value = None, error = None):
     body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], device = task["device"], noisy = task["noisy"], value = value, error = error)
     if "under" in task:
         body["under"] = task["under"]
+    if not error:  # so that the client can tell that it has all
+        body["after"] = {"rows": task["command"]["rows"]} if is_sweep(task) else {"parts": task["parts"], "shots": task["done"] if task["singly"] else 0}
     if error and len(error) > MAX_ERROR_BYTES:
         body["error"] = "".join(error.codepoints()[:MAX_ERROR_BYTES // 4])
     if json_bytes(body, MAX_REPLY_BYTES) > MAX_REPLY_BYTES:
@@ -118,9 +125,7 @@ def answer(request, task, value = None, error = None):
 def note_settings(request, task, m):
     """Lists the settings that a task's shots were taken "under". They may be large, so a request's commands share one reply until it changes."""
     told = request.value.setdefault("told", {"settings": None, "count": 0})
-    text = getattr(m, "settings", None)  # a cluster of an earlier release gives none
-    if text == None:
-        return
+    text = getattr(m, "settings", None) or "null"  # a cluster of an earlier release gives none
     is_new = text != told["settings"]
     if is_new:
         told.update(settings = text, count = told["count"] + 1)
@@ -141,6 +146,7 @@ def send_entries(request, task, key, whole):
             if start:
                 sleep(0)  # one step has too little fuel for all
             reply(request.origin, {"index": task["index"], "part": {key: some}}, tag = request.tag)
+            task["parts"] += 1
             start, step = start + len(some), step + 1 + step // 16
         elif len(some) == 1:
             return False
@@ -174,6 +180,9 @@ def are_floats(values):
     return True
 
 def take_shot(request, task, m):
+    if task["spare"]:  # it was taken for the sake of the outcome
+        task.update(done = task["done"] + 1, spare = False)
+        return
     shot = m.value
     has_bits, is_plain = type(shot.get("bits")) == "string", len(shot) == (2 if "shot" in shot else 1)
     if is_plain and has_bits:
@@ -207,18 +216,25 @@ def take_shot(request, task, m):
     if task["size"] >= SHOTS_REPLY_BYTES:
         flush_shots(request, task)
 
+def shots_wanted(task):
+    return task["command"]["shots"] - task["left_out"]
+
 def start_piece(args, request, task, window):
     """Runs the next piece of a task."""
     command, stream = task["command"], request.value["stream"]
-    if task["done"] and task["device"] != window.device:  # one result never mixes two devices
+    if (task["done"] or task["spare"]) and task["device"] != window.device:  # one result never mixes two devices
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
         task.update(no_progress(), under = [])
-    asked = min(command["shots"] - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
+    asked = min(shots_wanted(task) - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
     return send_piece(args, task, window, asked, inputs = command["inputs"], stream = stream)
+
+def runs_once(args):
+    """A script's job says that for all its sessions."""
+    return args.get("once", True) and not args.get("retry_unknown")
 
 def send_piece(args, task, window, shots, **options):
     task.update(device = window.device, asked = shots, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
-    return run(window, task["command"]["program"], shots = shots, wait = False, once = bool(args.get("once")), **options)
+    return run(window, task["command"]["program"], shots = shots, wait = False, once = runs_once(args), **options)
 
 def split(args, request, task, error):
     """Makes a task's pieces smaller if the device asks for that, and says whether it did."""
@@ -264,16 +280,16 @@ def as_piece(request, task, value):
 
 def take_value(request, task, value):
     """Takes the outcome of a piece that did not fail. Returns what is left of it to send, and an error or None."""
-    wanted, came = task["command"]["shots"], task["done"] - task["before"]
+    wanted, came = shots_wanted(task), task["done"] - task["before"]
     if came > task["asked"] or (task["singly"] and not came) or (came and not task["singly"]):
         return None, "device_error: it gave %d of %d shots singly" % (task["done"] if task["singly"] else came, wanted)
     if not came:  # a device need not report single shots, even if they are asked for
         task["done"] += task["asked"]
-    in_pieces = task["before"] > 0 or task["done"] < wanted
+    else:  # others in their place would not be a fair sample
+        task.update(left_out = task["left_out"] + task["asked"] - came, asked = came)
+    in_pieces = task["before"] > 0 or task["done"] < shots_wanted(task)
     if in_pieces:
         value, unjoinable = as_piece(request, task, value)
-        if unjoinable and 0 < came and came < task["asked"]:
-            return None, "limit: only %d of %d shots came singly, and there is no rule to join %s to more; if the device gave them all, the session needs more memory_mib" % (came, task["asked"], ", ".join(unjoinable))
         if unjoinable:
             return None, "limit: the command had to run in pieces, and there is no rule to join %s; take fewer shots, or a longer window" % ", ".join(unjoinable)
     return send_parts(request, task, value, always = in_pieces)
@@ -292,7 +308,7 @@ def go_on(task):
 
 def take_outcome(args, request, task, m, error, counts):
     """Answers a task, or returns True if it is to run again."""
-    wanted, value = task["command"]["shots"], m.value
+    wanted, value = shots_wanted(task), m.value
     if is_sweep(task):
         return end_rows(args, request, task, error, counts)
     task["noisy"] = task["noisy"] or m.noisy
@@ -305,7 +321,7 @@ def take_outcome(args, request, task, m, error, counts):
         value, error = None, "mailbox_full"
     if not error:
         value, error = take_value(request, task, value)
-        if error or task["done"] == wanted:
+        if error or task["done"] == shots_wanted(task):
             answer(request, task, value, error)
             return False
         return go_on(task)
@@ -318,13 +334,13 @@ def take_outcome(args, request, task, m, error, counts):
     if task["done"] > wanted:
         error = "device_error: it gave %d of %d shots singly" % (task["done"], wanted)
     if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again
-        task["done"] -= 1
-        task["singly"] = task["singly"] and task["done"] > 0
+        task.update(done = wanted - 1, spare = error == "mailbox_full" and task["singly"])  # a large one is likelier to fill the mailbox, so that one stays
+        task["singly"] = task["singly"] and (task["spare"] or task["done"] > 0)
     return try_again(args, request, task, value, error, counts)
 
 def try_again(args, request, task, value, error, counts):
     """Answers a task whose piece has failed, or returns True if another may work."""
-    if error == "outcome_unknown" and args.get("once"):  # it may have run
+    if error == "outcome_unknown" and runs_once(args):  # it may have run
         answer(request, task, error = error)
         return False
     if task["done"] > task["before"]:
@@ -349,7 +365,7 @@ def cancel_queued(state, tag):
     for m in queued:
         if is_commands(m) and m.tag == tag:
             for task in tasks_of(m):
-                answer(m, task, error = "cancelled")
+                answer(m, begun(task), error = "cancelled")
             retire(m)
             sleep(0)  # replies take memory until their step ends
         else:
@@ -408,6 +424,11 @@ def run_piece(state, args, request, task):
     window, began, state["stay"] = state["window"], now(), None
     if cancelled_meanwhile(state, request):
         return "cancelled"
+    if task["done"] % task["command"]["shots"] and task["device"] != window.device:
+        task["moves"] += 1
+        if task["moves"] >= ATTEMPTS:
+            answer(request, task, error = state["lost"] or "revoked")
+            return "answered"
     command, shots = start_task(state, args, request, task)
     is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
     m = await_outcome(state, request, task, command)
@@ -445,6 +466,7 @@ def run_tasks(state, args, request, tasks):
         if error:
             state["stay"] = None
             return tasks[at:], error
+        tasks[at] = begun(tasks[at])
         end = run_piece(state, args, request, tasks[at])
         if end == "cancelled":
             return tasks[at:], end
@@ -456,8 +478,8 @@ def run_tasks(state, args, request, tasks):
 def run_batch(state, args, request):
     tasks = []
     for task in tasks_of(request):
-        if task["done"] and task["done"] == all_shots(task):
-            answer(request, task)
+        if "begun" in task["command"] and begun(task)["done"] == all_shots(task):
+            answer(request, begun(task))
         else:
             tasks.append(task)
     tasks, error = run_tasks(state, args, request, tasks)
@@ -469,7 +491,7 @@ def run_batch(state, args, request):
         state["absent"] = after["absent"]
         leave(after, renewing, "idle")
     for task in tasks:
-        answer(request, task, error = error)
+        answer(request, begun(task), error = error)
     retire(request)
 
 def leave_for_good(state, args):

@@ -4,7 +4,7 @@
 # A task's "done" counts the shots of all its rows, and so says where its next piece begins.
 #
 # A row's reply is {"index", "row", "device", "under", "part"}, with "noisy" if it is. Before the first comes {"index", "label"}.
-# A row that runs in pieces has a reply for each: "from" a shot unless it is the first, and with "more" unless it is the last.
+# A row that runs in pieces has a reply for each: "from" a shot unless it is the first, and with "more" and "to" unless it is the last.
 
 ROWS_IN_FLIGHT = 8192
 
@@ -38,7 +38,7 @@ def take_row(request, task, m):
     task["refused"] = task["refused"] or refusal_of(task, m.value)
     if task["refused"]:
         return
-    shots, taken = task["command"]["shots"], m.value["shots"]
+    shots = task["command"]["shots"]
     if not task["done"]:
         reply(request.origin, {"index": task["index"], "label": task["command"]["label"]}, tag = request.tag)
     note_settings(request, task, m)
@@ -46,9 +46,13 @@ def take_row(request, task, m):
     body = dict(index = task["index"], row = task["done"] // shots, device = task["device"], part = part, under = task.get("under", [])[-1:])
     if task["done"] % shots:
         body["from"] = task["done"] % shots
-    task.update(done = task["done"] + taken, came = task["came"] + 1, short = taken < task["asked"])
+
+    # Shots that a device leaves out are not replaced, as that would be no fair sample.
+    task.update(done = task["done"] + task["asked"], came = task["came"] + 1, short = m.value["shots"] < task["asked"])
     if task["done"] % shots:
-        body["more"] = True
+        body.update(more = True, to = task["done"] % shots)
+    else:
+        task["moves"] = 0
     if m.noisy:
         body["noisy"], task["noisy"] = True, True
     reply(request.origin, body, tag = request.tag)

@@ -127,6 +127,8 @@ class ScriptSession(Session):
     def _batch(self, tag: int) -> Batch:
         return ScriptBatch(self, tag)
 
+    _named_batch = _batch
+
     def batches(self) -> list[Batch]:
         if not self._tag:
             tags = tags_in(self.job.records("sent"))

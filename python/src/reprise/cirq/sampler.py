@@ -86,7 +86,7 @@ class Sampler(cirq.Sampler):
                 else:
                     results[n] += [_result(np.zeros((0, 0), np.uint8), each.label, {}) for _ in each.label["params"]]
         if commands:
-            results |= _results(self._submit(commands, max(map(self._width, programs))), None)[0]
+            results |= _results(self._submit(commands, max(map(self._width, programs))), None, False)[0]
         for n, its in enumerate(points):
             for result, point in zip(results[n], its, strict=True):
                 result._params = point
@@ -124,27 +124,34 @@ class Sampler(cirq.Sampler):
         session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._options)
         return session._submit_alone(commands, 1, rules)
 
-    def retrieve(self, batch: str, timeout: Seconds | None = None) -> list[list[Result]]:
-        """Returns what ``run_batch`` did, from any process, by a result's ``batch``."""
-        results, circuits = _results(self.client.batch(batch), timeout)
+    def retrieve(self, batch: str, timeout: Seconds | None = None, *, partial: bool = False) -> list[list[Result]]:
+        """Returns what ``run_batch`` did, from any process, by a result's ``batch``.
+
+        With ``partial``, a circuit that failed raises nothing, and has the results of the points before its failure.
+        """
+        results, circuits = _results(self.client.batch(batch), timeout, partial)
         return [results[n] for n in range(circuits)]
 
 
-def _results(batch: Batch, timeout: Seconds | None) -> tuple[dict[int, list[Result]], int]:
+def _results(batch: Batch, timeout: Seconds | None, partial: bool) -> tuple[dict[int, list[Result]], int]:
     """Returns those of each circuit, and how many circuits there were."""
-    results = defaultdict(list)
+    results, errors = defaultdict(list), dict[int, str]()
     for outcome in batch.result(timeout):
         if not isinstance(label := outcome.label, dict) or "measurements" not in label:
             raise ValueError(f"batch {batch.id} is not a Cirq sampler's")
         n, circuits = label["circuit"]
-        if outcome.error is not None:
-            raise DeviceError(f"circuit {n} of batch {batch.id} failed", outcome.error)
-        for row, params in zip(outcome.rows, label["params"], strict=True):
+        for row, params in zip(outcome.rows, label["params"], strict=outcome.ok):
             if not isinstance(row.shots, PackedShots):
-                raise DeviceError("Cirq needs single shots", f"device_error: {row.device} gave none")
-            result = _result(row.shots._array(), label, params)
-            result.batch, result.outcome = batch.id, row
-            results[n].append(result)
+                errors.setdefault(n, f"device_error: {row.device} gave no single shots, which Cirq needs")
+            elif n not in errors:
+                result = _result(row.shots._array(), label, params)
+                result.batch, result.outcome = batch.id, row
+                results[n].append(result)
+        if outcome.error is not None:
+            errors.setdefault(n, outcome.error)
+        if errors and not partial:
+            rest = f"Sampler.retrieve({batch.id!r}, partial=True) has what finished"
+            raise DeviceError(f"circuit {n} of batch {batch.id} failed ({rest})", errors[n])
     return results, circuits
 
 

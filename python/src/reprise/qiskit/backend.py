@@ -208,7 +208,7 @@ class RepriseBackend(BackendV2):
         """Submits circuits that have been exported already."""
         rules: Json = {"stream": stream, "counts_only": True}
         named = {} if self._device == "quantum" else {"device": self._device}
-        commands = [replace(each, label=each.label | {"wanted": {"memory": stream} | named}) for each in commands]
+        commands = [_wanting(each, {"memory": stream} | named) for each in commands]
         rules |= placement([each.label.pop("needs") for each in commands], self._devices)
         if shared := self.held or (self._own_booking(rules["unfit"]) if self._may_join else None):
             if not shared._takes_sweeps:
@@ -261,3 +261,9 @@ class RepriseBackend(BackendV2):
     def retrieve_job(self, job_id: str) -> RepriseJob:
         """Finds a job again by its ``job_id()``, with those of its circuits' ``metadata`` that are JSON."""
         return RepriseJob(self, self.client.batch(job_id))
+
+
+def _wanting(command: Command, wanted: Json) -> Command:
+    """A sampler's arrays have a place for every shot."""
+    of_sampler = {"shots": command.shots} if wanted["memory"] and "pub" in command.label else {}
+    return replace(command, label=command.label | {"wanted": wanted | of_sampler})

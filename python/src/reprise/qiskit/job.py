@@ -3,7 +3,6 @@
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cache
-from itertools import groupby
 from typing import Any, NoReturn
 
 from qiskit.exceptions import QiskitError
@@ -13,7 +12,7 @@ from qiskit.result.models import ExperimentResult, ExperimentResultData
 
 from .._wire import Json
 from ..errors import JobEnded
-from ..outcomes import Outcome, bits_of
+from ..outcomes import Outcome, bits_of, provenance
 from ..packed import PackedShots
 from ..session import Batch
 from ..views import State
@@ -107,18 +106,6 @@ def _circuits_of(outcome: Outcome) -> list[Outcome]:
     return finished + [outcome] * (len(outcome.label["places"]) - len(finished))
 
 
-def provenance(outcomes: Sequence[Outcome]) -> Json:
-    """Where and how outcomes were made, under an Outcome's names. Several devices are named with commas."""
-    reported = (each for outcome in outcomes for each in (outcome.settings, *outcome.later_settings))
-    settings = [each for each, _ in groupby(reported)]
-    return {
-        "device": ", ".join(dict.fromkeys(outcome.device for outcome in outcomes if outcome.device)) or None,
-        "settings": settings[0] if settings else None,
-        "later_settings": settings[1:],
-        "noisy": any(outcome.noisy for outcome in outcomes),
-    }
-
-
 def provenance_of_rows(outcomes: Sequence[Outcome]) -> Json:
     return provenance([row for outcome in outcomes for row in outcome.rows or [outcome]])
 
@@ -152,6 +139,8 @@ def _shortfall(outcome: Outcome, wanted: Json) -> str | None:
     counts = outcome.value.get("counts") if isinstance(outcome.value, dict) else None
     if wanted.get("device", outcome.device) != outcome.device:  # A booking of an earlier release can do that.
         return f"it outlasted its booking and ran on {outcome.device}; run it again"
+    if 0 < len(outcome.shots) < wanted.get("shots", 0):
+        return f"{outcome.device} gave {len(outcome.shots)} of {wanted['shots']} shots, and a sampler needs all"
     if isinstance(outcome.shots, PackedShots):
         return None
     if not (isinstance(counts, dict) and all(isinstance(n, int) for n in counts.values()) and any(counts.values())):

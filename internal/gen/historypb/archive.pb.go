@@ -307,7 +307,9 @@ type Origin struct {
 	// The ancestors that recoveries have ended, whether or not they ever reached an archive.
 	Ended []string `protobuf:"bytes,13,rep,name=ended,proto3" json:"ended,omitempty"`
 	// What the parent had lost, as the operator has accepted.
-	Lost          []*Hole `protobuf:"bytes,14,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*Hole `protobuf:"bytes,14,rep,name=lost,proto3" json:"lost,omitempty"`
+	// The names of the claims and the extracts that it had lost, likewise.
+	LostObjects   []string `protobuf:"bytes,15,rep,name=lost_objects,json=lostObjects,proto3" json:"lost_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +438,13 @@ func (x *Origin) GetEnded() []string {
 func (x *Origin) GetLost() []*Hole {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Origin) GetLostObjects() []string {
+	if x != nil {
+		return x.LostObjects
 	}
 	return nil
 }
@@ -679,7 +688,7 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x16\n" +
-	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xd8\x03\n" +
+	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xfb\x03\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
@@ -695,7 +704,8 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\afounded\x18\v \x01(\bR\afounded\x12\x19\n" +
 	"\bas_begun\x18\f \x01(\bR\aasBegun\x12\x14\n" +
 	"\x05ended\x18\r \x03(\tR\x05ended\x12,\n" +
-	"\x04lost\x18\x0e \x03(\v2\x18.reprise.history.v1.HoleR\x04lost\"\x85\x01\n" +
+	"\x04lost\x18\x0e \x03(\v2\x18.reprise.history.v1.HoleR\x04lost\x12!\n" +
+	"\flost_objects\x18\x0f \x03(\tR\vlostObjects\"\x85\x01\n" +
 	"\tTableCopy\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
 	"\bsegments\x18\x02 \x01(\x04R\bsegments\x12\x12\n" +

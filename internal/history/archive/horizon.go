@@ -1,10 +1,8 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,14 +13,12 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
 // The records of the horizon are numbered, and the highest counts. Each has a twin, since no kept history can be read without it.
 const (
 	horizonFolder, extractFolder = "horizon/", "extracts/"
-	twinSuffix                   = ".twin"
 	horizonFormat                = 2
 )
 
@@ -126,28 +122,11 @@ func (a *Archive) Reach(ctx context.Context) (model.Epoch, error) {
 	return model.Epoch(at.GetEpoch()), err
 }
 
-// WriteExtract stores an object for the record of some number, reads it back, and returns its name.
-func (a *Archive) WriteExtract(ctx context.Context, record uint64, object []byte) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
-	defer cancel()
-	sum, stored := sha256.Sum256(object), sha256.New()
-	name := fmt.Sprintf("%012d-%x", record, sum)
-	key := a.key(extractFolder + name)
-	if err := a.store.Write(ctx, key, store.Bytes(object)); err != nil {
-		return "", err
-	} else if err := a.store.Read(ctx, key, stored); err != nil {
-		return "", err
-	} else if !bytes.Equal(stored.Sum(nil), sum[:]) {
-		return "", damaged(key)
-	}
-	return name, nil
-}
-
 // ReadExtract returns a section of an extract, from this lineage or an ancestor.
 func (a *Archive) ReadExtract(ctx context.Context, name string, section *historypb.Section) (data []byte, _ error) {
-	err := a.inherit(func(from *Archive) error {
+	err := a.eitherExtract(name, func(from *Archive, key string) error {
 		return from.readOwn(ctx, func(ctx context.Context) (err error) {
-			if data, err = from.store.ReadRange(ctx, from.key(extractFolder+name), section.Offset, section.Size); err == nil && index.Checksum(data) != section.Checksum {
+			if data, err = from.store.ReadRange(ctx, key, section.Offset, section.Size); err == nil && index.Checksum(data) != section.Checksum {
 				return errDamaged
 			}
 			return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,6 +26,8 @@ type Lacks struct {
 	// Files has the jobs that have lost some file, and Pasts the kept jobs that have lost some of their history before the horizon.
 	Files []uint64 `json:"files,omitempty"`
 	Pasts []uint64 `json:"pasts,omitempty"`
+	// Objects names those claims and extracts. A restore that accepts their loss keeps the names, and they are not missed again.
+	Objects []string `json:"-"`
 }
 
 // Err describes the lacks, or is nil if there are none.
@@ -55,6 +56,14 @@ type stocktaking struct {
 	seen  sync.Map
 	mu    sync.Mutex
 	files map[uint64]bool
+	lost  []string
+}
+
+// givenUp reports whether a restore has gone on without a claim or an extract. It comes after a search for that.
+func (a *Archive) givenUp(name string) bool {
+	origin, parent := a.descent()
+	_, found := slices.BinarySearch(origin.GetLostObjects(), name)
+	return found || parent != nil && parent.givenUp(name)
 }
 
 // Inventory looks for all that an extent needs. It fails if a segment is missing whose loss has not been accepted.
@@ -79,8 +88,9 @@ func (a *Archive) jobsLack(ctx context.Context, extent []uint64) (lacks Lacks, _
 	if err := s.eachFile(ctx, extent); err != nil {
 		return lacks, err
 	}
-	lacks.Files = slices.Sorted(maps.Keys(s.files))
-	lacks.Pasts, err = a.lostPasts(ctx, record)
+	lacks, err = a.lostPasts(ctx, record)
+	lacks.Files, lacks.Objects = slices.Sorted(maps.Keys(s.files)), append(lacks.Objects, s.lost...)
+	slices.Sort(lacks.Objects)
 	return lacks, err
 }
 
@@ -131,12 +141,12 @@ func (s *stocktaking) lookFor(ctx context.Context, files []string) error {
 			}
 			return err
 		})
-		if errors.Is(err, ErrMissing) || isGone(err) {
-			s.mu.Lock()
-			s.files[named.Job] = true
-			s.mu.Unlock()
-		} else if err != nil {
+		if err != nil && !errors.Is(err, ErrMissing) && !isGone(err) {
 			return err
+		} else if err != nil && !s.archive.givenUp(file) {
+			s.mu.Lock()
+			s.files[named.Job], s.lost = true, append(s.lost, file)
+			s.mu.Unlock()
 		}
 	}
 	return nil
@@ -150,21 +160,40 @@ func (a *Archive) has(ctx context.Context, key string) error {
 	})
 }
 
-// lostPasts returns the kept jobs that ran during an extract which is missing.
-func (a *Archive) lostPasts(ctx context.Context, h *historypb.Horizon) ([]uint64, error) {
+// lostPasts returns the extracts that are missing with their twins, and the kept jobs that ran during them.
+func (a *Archive) lostPasts(ctx context.Context, h *historypb.Horizon) (lacks Lacks, _ error) {
 	jobs := map[uint64]bool{}
 	for _, extract := range h.GetExtracts() {
-		err := a.inherit(func(from *Archive) error { return from.has(ctx, from.key(extractFolder+extract.Name)) })
+		err := a.eitherExtract(extract.Name, func(from *Archive, key string) error { return from.has(ctx, key) })
 		if err != nil && !errors.Is(err, ErrMissing) && !isGone(err) {
-			return nil, err
+			return lacks, err
+		} else if err == nil || a.givenUp(extract.Name) {
+			continue
 		}
+		lacks.Objects = append(lacks.Objects, extract.Name)
 		for _, job := range h.Jobs {
-			if err != nil && len(job.Cells) > 0 && job.StartEpoch <= extract.ThroughEpoch && (job.EndEpoch == 0 || max(job.EndEpoch, job.LateEpoch) >= extract.FromEpoch) {
+			if MayBeIn(job, extract) {
 				jobs[job.Id] = true
 			}
 		}
 	}
-	return slices.Sorted(maps.Keys(jobs)), nil
+	lacks.Pasts = slices.Sorted(maps.Keys(jobs))
+	return lacks, nil
+}
+
+// MayBeIn reports whether a kept job may have inputs in an extract.
+func MayBeIn(job *historypb.KeptJob, extract *historypb.Extract) bool {
+	return len(job.Cells) > 0 && job.StartEpoch <= extract.ThroughEpoch && (job.EndEpoch == 0 || max(job.EndEpoch, job.LateEpoch) >= extract.FromEpoch)
+}
+
+// checkPasts returns an error that names the kept jobs which have lost some history.
+func (a *Archive) checkPasts(ctx context.Context) error {
+	h, err := a.Horizon(ctx)
+	if err != nil {
+		return nil //nolint:nilerr // The search for segments reports that.
+	}
+	lacks, err := a.lostPasts(ctx, h)
+	return cmp.Or(err, lacks.Err())
 }
 
 // KeptFiles returns the claims of a record's jobs that were named by the record before it, or by the receipts that it lets go.
@@ -203,21 +232,19 @@ func (a *Archive) KeptFiles(ctx context.Context, base, next *historypb.Horizon) 
 
 // checkRecord reads every byte of the extracts and the catalog that a record names.
 func (a *Archive) checkRecord(ctx context.Context, h *historypb.Horizon) (damage error) {
-	check := func(name string, want []byte) {
-		err := a.inherit(func(from *Archive) error {
-			ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
-			defer cancel()
-			return from.verify(ctx, &historypb.Receipt{Object: from.key(name), Sha256: want})
-		})
-		damage = errors.Join(damage, err)
+	verify := func(from *Archive, key string, want []byte) error {
+		ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+		defer cancel()
+		return from.verify(ctx, &historypb.Receipt{Object: key, Sha256: want})
 	}
 	for _, extract := range h.GetExtracts() {
-		_, digits, _ := strings.Cut(extract.Name, "-")
-		sum, _ := hex.DecodeString(digits) // Anything else matches no object.
-		check(extractFolder+extract.Name, sum)
+		err := a.eitherExtract(extract.Name, func(from *Archive, key string) error { return verify(from, key, extractSum(extract.Name)) })
+		if !a.givenUp(extract.Name) {
+			damage = errors.Join(damage, err)
+		}
 	}
 	for _, run := range h.GetCatalog().GetRuns() {
-		check(run.Name, run.Sha256)
+		damage = errors.Join(damage, a.inherit(func(from *Archive) error { return verify(from, from.key(run.Name), run.Sha256) }))
 	}
 	return damage
 }

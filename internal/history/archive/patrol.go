@@ -47,12 +47,14 @@ func (a *Archiver) Unrestorable() error {
 
 func (a *Archiver) takeStock(ctx context.Context) error {
 	ctx = store.Steady(ctx)
-	lost, err := a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load(), nil)
-	if err == nil && a.Index.Lane == model.ControlLane && a.Index.First() > 0 {
-		h, _ := a.Archive.Horizon(ctx) // It has just been read.
-		var lacks Lacks
-		lacks.Pasts, err = a.Archive.lostPasts(ctx, h)
-		err = cmp.Or(err, lacks.Err())
+	// Whatever else keeps a twin from being mended also stops archiving, which reports it.
+	var lost index.Holes
+	err := a.mendTwins(ctx)
+	if !errors.Is(err, ErrHung) {
+		lost, err = a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load(), nil)
+	}
+	if err == nil && a.Index.Lane == model.ControlLane {
+		err = a.Archive.checkPasts(ctx)
 	}
 	// Archiving reports an archive that is down or not mounted, but it may be waiting for one that hangs.
 	if errors.Is(err, ErrHung) {

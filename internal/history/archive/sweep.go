@@ -37,13 +37,17 @@ func (a *Archive) Sweep(ctx context.Context) error {
 			return err
 		}
 	}
-	deleting, ctx := errgroup.WithContext(ctx)
+	deleting, sweeping := errgroup.WithContext(ctx)
 	deleting.SetLimit(a.store.Width())
-	err = a.eachGarbage(ctx, h, func(holder *Archive, _, key string, _ func() int64) {
-		deleting.Go(func() error { return holder.delete(ctx, key) })
+	err = a.eachGarbage(sweeping, h, func(holder *Archive, _, key string, _ func() int64) {
+		deleting.Go(func() error { return holder.delete(sweeping, key) })
 	})
 	if failure := deleting.Wait(); failure != nil {
 		return fmt.Errorf("archive %s: %w", a.location, failure)
+	}
+	// They come last, since the archive may have had no room.
+	for lane := 0; err == nil && lane < len(h.Segments); lane++ {
+		err = a.mendFirst(ctx, h, model.LaneID(lane), 0)
 	}
 	return err
 }
@@ -109,7 +113,7 @@ func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, take fu
 	}
 	extracts := map[string]bool{}
 	for _, extract := range h.Extracts {
-		extracts[extract.Name] = true
+		extracts[extract.Name], extracts[extract.Name+twinSuffix] = true, true
 	}
 	spare := map[string]bool{}
 	for _, run := range h.GetCatalog().GetRuns() {
@@ -123,6 +127,7 @@ func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, take fu
 		err = errors.Join(err, holder.fileGarbage(ctx, h, drop),
 			holder.dropNumbered(ctx, segmentsKind, extractFolder, drop, func(record uint64, name string) bool { return record <= h.Number && !extracts[name] }),
 			holder.dropWhere(ctx, indexesKind, spareFolder, drop, func(name string) bool { return recordOf(name) <= h.Number && !spare[spareFolder+name] }),
+			holder.dropNumbered(ctx, segmentsKind, twinFolder, drop, func(record uint64, _ string) bool { return record < h.Number }),
 			// A listing that misses the latest record, because it is being written, finds the one before.
 			holder.dropNumbered(ctx, indexesKind, horizonFolder, drop, func(record uint64, _ string) bool { return record+1 < h.Number }))
 	}

@@ -163,10 +163,13 @@ func (a *Archive) verify(ctx context.Context, receipt *historypb.Receipt) error 
 		return err
 	}
 	if !bytes.Equal(sum.Sum(nil), receipt.Sha256) {
-		return fmt.Errorf("archive %s returned other bytes for %s than it was given", a.location, receipt.Object)
+		return otherBytes{fmt.Errorf("archive %s returned other bytes for %s than it was given", a.location, receipt.Object)}
 	}
 	return nil
 }
+
+// otherBytes says that an object was read, and has another hash than it should.
+type otherBytes struct{ error }
 
 // strip appends an entry without the bodies that replay can derive. The inputs
 // themselves stay, so the index still finds them.

@@ -66,14 +66,17 @@ func thin(ctx context.Context, kept *archive.Archive, base, next *historypb.Hori
 	stays := func(job uint64) bool { return len(archive.KeptJob(next, job).GetCells()) > 0 }
 	expired := slices.DeleteFunc(slices.Clone(base.GetJobs()), func(job *historypb.KeptJob) bool { return stays(job.Id) })
 	for _, extract := range base.GetExtracts() {
-		if slices.ContainsFunc(expired, func(job *historypb.KeptJob) bool {
-			return ranIn(job, extract.FromEpoch, extract.ThroughEpoch) || job.EndEpoch < extract.FromEpoch && job.LateEpoch >= extract.FromEpoch
-		}) {
-			thinner, err := thinOne(ctx, kept, extract, next.Number, stays)
-			if err != nil {
+		uses := func(job *historypb.KeptJob) bool { return archive.MayBeIn(job, extract) }
+		if slices.ContainsFunc(expired, uses) {
+			switch thinner, err := thinOne(ctx, kept, extract, next.Number, stays); {
+			case err == nil:
+				extract = thinner
+			case !archive.IsLoss(err):
 				return nil, fmt.Errorf("drop expired jobs from the extract %s: %w", extract.Name, err)
+			// One that cannot be read stays as it is, for as long as any job may need it.
+			case !slices.ContainsFunc(base.Jobs, func(job *historypb.KeptJob) bool { return stays(job.Id) && uses(job) }):
+				extract = nil
 			}
-			extract = thinner
 		}
 		if extract != nil {
 			extracts = append(extracts, extract)

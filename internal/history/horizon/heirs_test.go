@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
@@ -59,6 +58,43 @@ func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
 	c.wantFile(script, hashes[0], "data")
 }
 
+func TestALossThatARestoreHasAcceptedIsNotMissedAgain(t *testing.T) {
+	t.Parallel()
+	old, c := newCluster(t), newCluster(t)
+	old.Start(old.Nodes()...)
+	script, _ := old.script("data")
+	old.archived()
+	old.move(false)
+	old.Stop(old.Nodes()...)
+	for _, folder := range []string{"files", "extracts"} {
+		old.must(os.RemoveAll(filepath.Join(old.ArchivePrefix(), folder)))
+	}
+	end, err := c.restoreFrom(old.ArchiveLocation(), true)
+	if c.must(err); !slices.Contains(end.Losses.Files, script.Id) || !slices.Contains(end.Losses.Pasts, script.Id) {
+		t.Fatalf("the partial restore lists %+v", end.Losses)
+	}
+	c.Start(c.Nodes()...)
+	c.archived()
+	_, err = newCluster(t).restoreFrom(c.ArchiveLocation(), false)
+	c.must(err)
+	c.cancel(script)
+	c.move(false)
+}
+
+func TestAHeldJobsLogIsReadOnBothSidesOfTheHorizon(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.Start(c.Nodes()...)
+	held := c.Wait(c.Submit(ticker, &reprisev1.JobSpec{Hold: true, ArgsJson: `{"ticks": 1}`}))
+	c.archived()
+	horizon := c.archived()
+	c.sendLate(held)
+	wantHeld := c.remember(held.Id)
+	c.moveTo(horizon)
+	c.awaitNone("history/lane-*/000000000000.*")
+	wantHeld(c)
+}
+
 func TestTheHorizonEmptiesOnlyAncestorsThatAreContinued(t *testing.T) {
 	t.Parallel()
 	for _, rewind := range []bool{false, true} {
@@ -68,7 +104,7 @@ func TestTheHorizonEmptiesOnlyAncestorsThatAreContinued(t *testing.T) {
 			c.KeepLocal.Duration = time.Millisecond
 			c.Start(c.Nodes()...)
 			c.archived()
-			horizon, journals := uint64(c.archived()), c.nodes(model.Journal)
+			horizon, journals := c.archived(), c.nodes(model.Journal)
 			c.archived()
 			c.Stop(c.Nodes()...)
 			if rewind {
@@ -88,9 +124,7 @@ func TestTheHorizonEmptiesOnlyAncestorsThatAreContinued(t *testing.T) {
 			c.AcceptLoss, c.Rewind = false, false
 			c.Start(c.nodes(model.Worker)...)
 			c.Wait(c.tick(1, 1))
-			_, err := client.CallSlow(t.Context(), c.Client, time.Minute, client.API.MoveHorizon, &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: horizon}})
-			c.must(err)
-			c.awaitCollected(horizon)
+			c.moveTo(horizon)
 			kept, err := archive.Open(c.ArchiveLocation())
 			c.must(err)
 			defer kept.Close()

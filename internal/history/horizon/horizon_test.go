@@ -91,6 +91,13 @@ func (c cluster) move(dryRun bool) *reprisev1.MoveHorizonResponse {
 	return moved
 }
 
+func (c cluster) moveTo(epoch model.Epoch) {
+	c.Helper()
+	_, err := client.CallSlow(c.Context(), c.Client, time.Minute, client.API.MoveHorizon, &reprisev1.MoveHorizonRequest{To: &reprisev1.MoveHorizonRequest_Epoch{Epoch: uint64(epoch)}})
+	c.must(err)
+	c.awaitCollected(uint64(epoch))
+}
+
 func (c cluster) awaitCollected(epoch uint64) {
 	c.Helper()
 	defer func() {

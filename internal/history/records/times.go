@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 const (
@@ -62,11 +64,16 @@ func (c *clock) read(ctx context.Context, epoch model.Epoch) error {
 			return err
 		})
 	}
-	if err := reading.Wait(); err != nil {
-		return err
+	err := reading.Wait()
+	// Before the horizon, only the epochs that a kept job needs have times.
+	if errors.Is(err, history.ErrExpired) {
+		runs = []timeRun{{from: epoch, through: epoch}}
+		runs[0].times, err = c.src.Times(ctx, epoch, epoch)
 	}
-	c.runs = runs
-	return nil
+	if err == nil {
+		c.runs = runs
+	}
+	return err
 }
 
 // FirstEpochAt returns the first epoch of a range that is not before a time, or the one after the range.

@@ -134,6 +134,9 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	if err != nil {
 		return End{}, err
 	}
+	if wanted.Origin.LostObjects = lacks.Objects; begun != nil {
+		wanted.Origin.LostObjects = begun.Origin.LostObjects
+	}
 	plan, err := own.BeginRestore(ctx, o.Cluster, wanted)
 	if err != nil {
 		return End{}, err

@@ -51,7 +51,11 @@ func (c *Client) Source(ctx context.Context, job uint64) (*reprisev1.GetSourceRe
 }
 
 // Series has the numbers that a job has emitted under one name, and for each, the seconds since its submission.
-type Series struct{ Values, Seconds []float64 }
+type Series struct {
+	Values, Seconds []float64
+	// Expired says that the job has, so that its numbers are gone.
+	Expired bool
+}
 
 // Metric returns what up to 10,000 jobs have emitted under one name, by job.
 func (c *Client) Metric(ctx context.Context, name string, jobs ...uint64) (map[uint64]Series, error) {
@@ -64,7 +68,7 @@ func (c *Client) Metric(ctx context.Context, name string, jobs ...uint64) (map[u
 	position := func(*reprisev1.ReadMetricResponse) uint64 { return responses }
 	return all, streamFrom(ctx, c, API.ReadMetric, request, position, func(piece *reprisev1.ReadMetricResponse) error {
 		series := all[piece.Job]
-		all[piece.Job], responses = Series{append(series.Values, piece.Values...), append(series.Seconds, piece.Seconds...)}, responses+1
+		all[piece.Job], responses = Series{append(series.Values, piece.Values...), append(series.Seconds, piece.Seconds...), piece.Expired}, responses+1
 		return nil
 	})
 }

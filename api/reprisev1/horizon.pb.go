@@ -33,7 +33,9 @@ type Horizon struct {
 	// Unset if only an operator moves the horizon.
 	Retention *durationpb.Duration `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Some of what has expired is still in the archive.
-	Collecting    bool `protobuf:"varint,5,opt,name=collecting,proto3" json:"collecting,omitempty"`
+	Collecting bool `protobuf:"varint,5,opt,name=collecting,proto3" json:"collecting,omitempty"`
+	// The bucket keeps versions, so deleting erases nothing by itself. Only operators are told, once collecting is over.
+	Versioned     bool `protobuf:"varint,6,opt,name=versioned,proto3" json:"versioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Horizon) GetRetention() *durationpb.Duration {
 func (x *Horizon) GetCollecting() bool {
 	if x != nil {
 		return x.Collecting
+	}
+	return false
+}
+
+func (x *Horizon) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
 	}
 	return false
 }
@@ -510,7 +519,7 @@ var File_reprise_v1_horizon_proto protoreflect.FileDescriptor
 const file_reprise_v1_horizon_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/horizon.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x01\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x01\n" +
 	"\aHorizon\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
@@ -518,7 +527,8 @@ const file_reprise_v1_horizon_proto_rawDesc = "" +
 	"\tretention\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12\x1e\n" +
 	"\n" +
 	"collecting\x18\x05 \x01(\bR\n" +
-	"collecting\"\x13\n" +
+	"collecting\x12\x1c\n" +
+	"\tversioned\x18\x06 \x01(\bR\tversioned\"\x13\n" +
 	"\x11GetHorizonRequest\"C\n" +
 	"\x12GetHorizonResponse\x12-\n" +
 	"\ahorizon\x18\x01 \x01(\v2\x13.reprise.v1.HorizonR\ahorizon\"}\n" +

@@ -337,7 +337,9 @@ type ReadMetricResponse struct {
 	Offset uint64    `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Values []float64 `protobuf:"fixed64,3,rep,packed,name=values,proto3" json:"values,omitempty"`
 	// When each was emitted, in seconds after the job's submission.
-	Seconds       []float64 `protobuf:"fixed64,4,rep,packed,name=seconds,proto3" json:"seconds,omitempty"`
+	Seconds []float64 `protobuf:"fixed64,4,rep,packed,name=seconds,proto3" json:"seconds,omitempty"`
+	// The job has expired, and its numbers with it. This is then its only response.
+	Expired       bool `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *ReadMetricResponse) GetSeconds() []float64 {
 	return nil
 }
 
+func (x *ReadMetricResponse) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 var File_reprise_v1_runs_proto protoreflect.FileDescriptor
 
 const file_reprise_v1_runs_proto_rawDesc = "" +
@@ -433,12 +442,13 @@ const file_reprise_v1_runs_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\fR\x06source\";\n" +
 	"\x11ReadMetricRequest\x12\x12\n" +
 	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"p\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x8a\x01\n" +
 	"\x12ReadMetricResponse\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x01R\x06values\x12\x18\n" +
-	"\aseconds\x18\x04 \x03(\x01R\asecondsB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
+	"\aseconds\x18\x04 \x03(\x01R\aseconds\x12\x18\n" +
+	"\aexpired\x18\x05 \x01(\bR\aexpiredB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_runs_proto_rawDescOnce sync.Once

@@ -81,7 +81,7 @@ func (e *expiry) collect(ctx context.Context, api *gateway.Gateway, collector *h
 }
 
 func (e *expiry) step(ctx context.Context, api *gateway.Gateway, collector *horizon.Collector) error {
-	if e.journaled.Load() == nil {
+	if e.journaled.Load() == nil && e.history.Horizon() == nil {
 		return nil
 	}
 	// Leading only keeps the replicas from doing the same work.
@@ -89,8 +89,12 @@ func (e *expiry) step(ctx context.Context, api *gateway.Gateway, collector *hori
 		return nil
 	}
 	switch h, err := api.Horizon(ctx); {
-	case h == nil:
+	case err != nil:
 		return err
+	case h.GetAt().GetEpoch() < e.history.Horizon().GetEpoch():
+		return api.RepeatMove(ctx)
+	case h == nil:
+		return nil
 	case h.CollectedEpoch >= h.ChangedEpoch:
 		return api.Retain(ctx, h)
 	default:

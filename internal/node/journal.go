@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
@@ -84,7 +85,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	if err != nil {
 		return fmt.Errorf("operator_token_hash: %w", err)
 	}
-	stored, stopFiles, err := o.startFiles(credentials, journal.Topology, fs)
+	var started atomic.Pointer[gateway.Gateway]
+	stored, stopFiles, err := o.startFiles(credentials, journal.Topology, fs, &started)
 	if err != nil {
 		return err
 	}
@@ -130,6 +132,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	api.ServeJoins(forJoiners)
 	api.MountInternal(sealed.Path, o.keys.pads.Box)
 	api.ServeFiles(stored)
+	started.Store(api)
 	api.MountInternal(o.identity.Guard(stored.Handler()))
 	api.KeepPartsIn(rerunFiles(fs))
 	api.Mux().Handle(o.founding.Handler(journal))

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/hosting"
@@ -163,7 +165,10 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 	if job.State == reprisev1.JobState_JOB_STATE_FAILED {
 		s.host.options.note("Helper job %d failed, so its remaining steps run here: %.200s", id, job.Error)
 	}
-	if w.Record, err = record.Read(ctx, s.link.api, job, job.EndEpoch); err != nil {
+	if w.Record, err = record.Read(ctx, s.link.api, job, job.EndEpoch); isGone(err) {
+		s.host.options.note("The work of helper job %d has expired or been lost, so its steps run here.", id)
+		return w, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if h.differs(w.Record) {
@@ -179,6 +184,11 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 		}
 	}
 	return w, nil
+}
+
+// isGone reports whether a job's log or file can never be read again.
+func isGone(err error) bool {
+	return connect.CodeOf(err) == connect.CodeFailedPrecondition || connect.CodeOf(err) == connect.CodeDataLoss
 }
 
 // bring answers the look-up of a step that a helper has computed, and otherwise returns nil.
@@ -204,7 +214,9 @@ func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err
 		return nil, nil
 	}
 	if !asked.Takes {
-		if answer, err = h.work.AnswerOf(ctx, step); err != nil || !json.Valid(answer) {
+		if answer, err = h.work.AnswerOf(ctx, step); isGone(err) {
+			return nil, nil
+		} else if err != nil || !json.Valid(answer) {
 			return nil, err
 		}
 		return encode(map[string]json.RawMessage{"offer": answer}), nil

@@ -79,6 +79,9 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 	} else if err := g.door.spend(caller, controls, max(named, 1), 0); err != nil {
 		return nil, err
 	}
+	if req.GetHold() && g.collector != nil {
+		g.collector.Look(ctx)
+	}
 	// Another change may come between the look and the amendment. The job then has the revision that was saved, without its effect.
 	for saved := new(journalpb.Amendment); ; {
 		job, err := g.job(ctx, req.Job)

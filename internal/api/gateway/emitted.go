@@ -53,6 +53,8 @@ func (g *Gateway) readMetric(ctx context.Context, id uint64, name string, send f
 	job, err := g.job(ctx, id)
 	if err != nil || job.State == reprisev1.JobState_JOB_STATE_REFUSED || job.Unstarted {
 		return err
+	} else if job.Expired {
+		return send(&reprisev1.ReadMetricResponse{Job: id, Expired: true})
 	}
 	piece := &reprisev1.ReadMetricResponse{Job: id}
 	flush := func() error {

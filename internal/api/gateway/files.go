@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"io"
@@ -99,7 +100,10 @@ func (g *Gateway) runsAlone(ctx context.Context, id uint64) bool {
 func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files.File, error) {
 	job, known, err := g.filesOf(ctx, id)
 	if err == nil && known.ended {
-		_, err = unlessExpired(g.job(ctx, id))
+		var ended *reprisev1.Job
+		if ended, err = g.job(ctx, id); err == nil {
+			err = g.mustBeKept(ctx, ended)
+		}
 	}
 	if err == nil && known.filesOf != 0 {
 		job, err = g.keeperOf(ctx, job, sha256)
@@ -114,6 +118,51 @@ func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files
 	return g.files.Find(ctx, job, sum)
 }
 
+// findNamedFile is findFile, and tells a file that the job's log names, and so has been lost, from one that it never had.
+func (g *Gateway) findNamedFile(ctx context.Context, id uint64, sha256 string) (files.File, error) {
+	file, absent := g.findFile(ctx, id, sha256)
+	if connect.CodeOf(absent) != connect.CodeNotFound {
+		return file, absent
+	}
+	job, err := g.wholeJob(ctx, id)
+	script := record.ManifestOf(job.GetSpec())
+	if err != nil || script == nil || script.Format < 2 || mustHaveRun(job) != nil {
+		return file, absent
+	}
+	// A script begins only once its own files are saved. A helper's are another job's.
+	named, isOwn := false, func(f record.File) bool { return f.SHA256 == sha256 }
+	query := records.Query{Request: &reprisev1.LogsRequest{Job: id, Kinds: []string{"telemetry"}}}
+	err = g.readLogs(ctx, query, func(response *reprisev1.LogsResponse) error {
+		for _, block := range response.Blocks {
+			for _, r := range block.Records {
+				switch logged := record.Decode(r.GetTelemetry()).(type) {
+				case *record.Entry:
+					named = named || slices.ContainsFunc(logged.Files(), isOwn)
+				case *record.Environment:
+					named = named || script.Helps == nil && slices.ContainsFunc(script.Files, isOwn)
+				}
+			}
+		}
+		return nil
+	})
+	if !named {
+		return file, cmp.Or(err, absent)
+	}
+	// It may have been saved since the first look.
+	if file, err = g.findFile(ctx, id, sha256); connect.CodeOf(err) == connect.CodeNotFound {
+		err = refuse(connect.CodeDataLoss, "job %d had the file %s, but no node or archive has it now; a recovery or a partial restore may have lost it", id, sha256)
+	}
+	return file, err
+}
+
+// AwaitsFiles reports whether a job may yet have a runner read its files. It says so too if it cannot tell.
+func (g *Gateway) AwaitsFiles(ctx context.Context, id uint64) bool {
+	answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}})
+	return err != nil || slices.ContainsFunc(answer.Jobs, func(job *reprisev1.Job) bool {
+		return !final(job) && (job.Unstarted || job.Spec.GetHosting() != nil)
+	})
+}
+
 // keeperOf returns the array or schedule that has a member's script and inputs, if a file is one of those, and otherwise the member.
 func (g *Gateway) keeperOf(ctx context.Context, member files.Job, sha256 string) (files.Job, error) {
 	job, err := g.wholeJob(ctx, member.ID)
@@ -125,7 +174,7 @@ func (g *Gateway) keeperOf(ctx context.Context, member files.Job, sha256 string)
 
 func (g *Gateway) getFile(w http.ResponseWriter, r *http.Request, id uint64) error {
 	ctx, query := r.Context(), r.URL.Query()
-	file, err := g.findFile(ctx, id, query.Get("sha256"))
+	file, err := g.findNamedFile(ctx, id, query.Get("sha256"))
 	if err != nil {
 		return err
 	}

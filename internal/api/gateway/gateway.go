@@ -217,7 +217,7 @@ func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb
 	answer, err := g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
 	if err == nil {
 		g.memberships.Add(asker, membership{answer.Projects, asked})
-		markExpired(answer.Jobs, answer.HorizonEpoch)
+		g.markExpired(answer.Jobs, answer.HorizonEpoch)
 	}
 	return answer, err
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -11,15 +12,22 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/horizon"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
+
+// storeAnswersWithin bounds a question to the archive that an answer can do without.
+const storeAnswersWithin = 500 * time.Millisecond
 
 // ServeHorizon lets operators move the horizon, unless the collector is nil. It comes before Serve.
 func (g *Gateway) ServeHorizon(collector *horizon.Collector) { g.collector = collector }
@@ -48,7 +56,9 @@ func describeHorizon(h *journalpb.GridHorizon) *reprisev1.Horizon {
 // GetHorizon says where the history begins, and how long it is kept.
 func (g *Gateway) GetHorizon(ctx context.Context, _ *connect.Request[reprisev1.GetHorizonRequest]) (*connect.Response[reprisev1.GetHorizonResponse], error) {
 	h, err := g.Horizon(ctx)
-	return respond(&reprisev1.GetHorizonResponse{Horizon: describeHorizon(h)}, err)
+	described := describeHorizon(h)
+	described.Versioned = h != nil && !described.Collecting && g.keepsVersions(ctx)
+	return respond(&reprisev1.GetHorizonResponse{Horizon: described}, err)
 }
 
 func (g *Gateway) mayDeleteHistory(ctx context.Context) error {
@@ -58,6 +68,18 @@ func (g *Gateway) mayDeleteHistory(ctx context.Context) error {
 		return refuse(connect.CodeFailedPrecondition, "the cluster has no archive, where the horizon and the jobs on hold are kept; set `archive` in its configuration")
 	}
 	return g.needHorizonRules()
+}
+
+// mustHaveConditions refuses a move that could never be collected. An archive that is only down does not stop one.
+func (g *Gateway) mustHaveConditions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeAnswersWithin)
+	defer cancel()
+	if kept := g.collector.Archive; kept.TakesFiles(ctx) == nil {
+		if err := kept.CheckConditions(ctx); errors.Is(err, store.ErrUnconditional) {
+			return connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+	}
+	return nil
 }
 
 func (g *Gateway) needHorizonRules() error {
@@ -96,8 +118,11 @@ func (g *Gateway) MoveHorizon(ctx context.Context, r *connect.Request[reprisev1.
 		preview, err := g.collector.Preview(ctx, from, to.Epoch, model.Epoch(present.Epoch))
 		if err == nil {
 			preview.Horizon = describeHorizon(&journalpb.GridHorizon{At: to, Retention: present.Horizon.GetRetention()})
+			preview.Horizon.Versioned = g.keepsVersions(ctx)
 		}
 		return respond(preview, err)
+	} else if err := g.mustHaveConditions(ctx); err != nil {
+		return nil, err
 	} else if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}}); err != nil {
 		return nil, err
 	}
@@ -133,6 +158,16 @@ func (g *Gateway) Retain(ctx context.Context, h *journalpb.GridHorizon) error {
 	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}})
 }
 
+// RepeatMove journals the horizon of the archive's record, since a rewind or a recovery has given that move up.
+func (g *Gateway) RepeatMove(ctx context.Context) error {
+	own, err := horizon.Own(ctx, g.collector.Archive, g.collector.Source)
+	if own.GetEpoch() == 0 || g.needHorizonRules() != nil {
+		return err
+	}
+	to := &journalpb.HorizonMove{Epoch: own.Epoch, Time: own.Time, Hash: own.Hash}
+	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}})
+}
+
 // NoteCollected journals that all has been deleted that had expired by a change of the horizon.
 func (g *Gateway) NoteCollected(ctx context.Context, changed uint64) error {
 	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Collected{Collected: changed}})
@@ -145,9 +180,13 @@ func (g *Gateway) AskForCheckpoint(ctx context.Context) error {
 }
 
 // markExpired replaces each job that has expired with a copy that says so. The horizon must be no newer than the jobs.
-func markExpired(jobs []*reprisev1.Job, horizon uint64) {
+func (g *Gateway) markExpired(jobs []*reprisev1.Job, journaled uint64) {
+	var known *historypb.Horizon
+	if g.collector != nil {
+		known = g.collector.Known()
+	}
 	for i, job := range jobs {
-		if grid.Expired(job, horizon) {
+		if horizon.Expired(job, journaled, known) {
 			jobs[i] = proto.CloneOf(job)
 			jobs[i].Expired = true
 		}
@@ -161,4 +200,27 @@ func unlessExpired(job *reprisev1.Job, err error) (*reprisev1.Job, error) {
 			"job %d %w: it ended before the cluster's horizon, and was not on hold; `reprise status %[1]d` still shows its result", job.Id, history.ErrExpired)
 	}
 	return job, err
+}
+
+// mustBeKept is unlessExpired for a log or a file. Those of a script stay for as long as one of the caller's live jobs continues it.
+func (g *Gateway) mustBeKept(ctx context.Context, job *reprisev1.Job) error {
+	_, expired := unlessExpired(job, nil)
+	if expired == nil || !job.ArgsOmitted && record.ManifestOf(job.Spec) == nil {
+		return expired
+	}
+	lenders, err := horizon.Lenders(func(query *journalpb.Query) (*journalpb.Answer, error) {
+		query.Viewer = access.CallerOf(ctx).Viewer()
+		return g.catalogFor(ctx, query, g.uplink.Jobs.Epoch())
+	})
+	if err != nil || lenders[job.Id] {
+		return err
+	}
+	return expired
+}
+
+// keepsVersions reports to an operator whether the store holds on to what the horizon deletes.
+func (g *Gateway) keepsVersions(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, storeAnswersWithin)
+	defer cancel()
+	return g.collector != nil && access.CallerOf(ctx).Operator && g.collector.Archive.Versioned(ctx)
 }

@@ -30,7 +30,7 @@ func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *
 	query = proto.CloneOf(query) // A grid that was asked too may still be reading it.
 	query.Viewer, query.Projects = access.CallerOf(ctx).Viewer(), present.Projects
 	answer, err := g.catalogFor(ctx, query, present.Epoch)
-	markExpired(answer.GetJobs(), present.HorizonEpoch)
+	g.markExpired(answer.GetJobs(), present.HorizonEpoch)
 	return answer, err
 }
 

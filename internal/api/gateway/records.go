@@ -75,7 +75,7 @@ func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*
 
 // streamLogs answers a query whose access has been checked.
 func (g *Gateway) streamLogs(ctx context.Context, query records.Query, send func(*reprisev1.LogsResponse) error) (err error) {
-	if _, err := unlessExpired(query.Job, nil); err != nil {
+	if err := g.mustBeKept(ctx, query.Job); err != nil {
 		return err
 	} else if query.Job != nil {
 		query.Source = g.historyOf(query.Job)

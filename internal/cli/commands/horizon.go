@@ -91,6 +91,9 @@ func describeHorizon(h *reprisev1.Horizon) *table {
 	if h.Collecting {
 		t.detail("collecting", "some expired history has yet to be deleted")
 	}
+	if h.Versioned {
+		t.detail("not erased", "the bucket keeps versions, so deleted history remains there until a rule expires noncurrent versions")
+	}
 	return t
 }
 

@@ -148,12 +148,16 @@ func (r remote) showMetric(ctx context.Context, name string, jobs []*reprisev1.J
 		ids = append(ids, job.Id)
 	}
 	objects, table := []format.Object{}, []byte("job,step,seconds,value\n")
+	var expired []uint64
 	for some := range slices.Chunk(ids, metricJobs) {
 		all, err := r.api.Metric(ctx, name, some...)
 		if err != nil {
 			return err
 		}
 		for _, id := range some {
+			if all[id].Expired {
+				expired = append(expired, id)
+			}
 			var values []any
 			for step, value := range all[id].Values {
 				table, values = fmt.Appendf(table, "%d,%d,%g,%g\n", id, step, all[id].Seconds[step], value), append(values, format.EmittedFloat(value))
@@ -162,6 +166,9 @@ func (r remote) showMetric(ctx context.Context, name string, jobs []*reprisev1.J
 				objects = append(objects, object("job", id, "seconds", all[id].Seconds, "values", values))
 			}
 		}
+	}
+	if expired != nil {
+		r.note("%d of the jobs have expired, such as job %d, so their numbers are left out.", len(expired), expired[0])
 	}
 	return r.result(object("series", objects), string(table))
 }

@@ -131,6 +131,9 @@ func (g *Grid) launch(j *job, s *journalpb.Submit, admitted bool) {
 	g.easeIn(j)
 	if s.Spec.Hosting != nil {
 		g.pool.Add(uint64(j.id), s.Owner, s.Spec.Hosting)
+		if j.loss != 0 && g.Rules().EndsSetBackScripts() {
+			g.out.suspects = append(g.out.suspects, suspect{job: j})
+		}
 	}
 }
 

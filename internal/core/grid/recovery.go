@@ -58,7 +58,8 @@ func (g *Grid) lose(id uint64, loss *journalpb.Loss) {
 	}
 }
 
-// stopSuspects terminates those that have a window, before any agent hears of it. Their groups are spared, since none of them is at fault.
+// stopSuspects terminates those that have a window, before any agent hears of it, and those that need a runner, since none may resume them.
+// Their groups are spared, since none of them is at fault.
 func (g *Grid) stopSuspects() {
 	var hits []*hit
 	for _, s := range g.out.suspects {
@@ -66,7 +67,7 @@ func (g *Grid) stopSuspects() {
 		if j.hit != nil || !j.live() {
 			continue
 		}
-		if lost := j.usableWindows(); len(lost) > 0 || s.passed && !j.stopped {
+		if lost := j.usableWindows(); len(lost) > 0 || (s.passed || g.Rules().EndsSetBackScripts() && j.info.Spec.GetHosting() != nil) && !j.stopped {
 			j.hit = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE, lost: lost, from: g.now()}
 			hits = append(hits, j.hit)
 		}

@@ -86,8 +86,11 @@ type Archiver struct {
 	segments atomic.Uint64
 	caughtUp atomic.Bool
 
-	mu                    sync.Mutex
-	problem, unrestorable error
+	// conditional says that the store has been seen to honour conditions. Only the patrol uses it.
+	conditional bool
+
+	mu                                   sync.Mutex
+	problem, unrestorable, unconditional error
 	// lost has the segments that the last patrol missed, until the next step.
 	lost  index.Holes
 	epoch model.Epoch

@@ -41,7 +41,9 @@ func (a *Archive) Found(ctx context.Context, name *journalpb.ClusterName) error 
 	if err := a.CanFound(ctx, name); err != nil {
 		return err
 	}
-	if _, err := a.name(ctx, name); err != nil {
+	if err := a.CheckConditions(ctx); err != nil {
+		return err
+	} else if _, err := a.name(ctx, name); err != nil {
 		return err
 	}
 	// Of two foundings at once, only one has named it.
@@ -133,7 +135,9 @@ func (a *Archiver) move(ctx context.Context, unclaimed error) error {
 	if namer, _ := a.namer(); namer != a.Self {
 		return fmt.Errorf("%w. Only %s begins a new one, so that node needs the same setting and mount", unclaimed, namer)
 	}
-	if origin.Founded && LineageOf(name) == Root {
+	if err := a.Archive.CheckConditions(ctx); err != nil {
+		return err
+	} else if origin.Founded && LineageOf(name) == Root {
 		_, err := a.Archive.name(ctx, name)
 		return err
 	}

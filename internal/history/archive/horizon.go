@@ -99,6 +99,8 @@ func (a *Archive) Shares(h *historypb.Horizon) (shares, known bool) {
 func (a *Archive) ProposeHorizon(ctx context.Context, h *historypb.Horizon) error {
 	if _, err := a.sweepable(ctx, h); err != nil {
 		return err
+	} else if err := a.CheckConditions(ctx); err != nil {
+		return err
 	}
 	h.Format, h.Lineage = horizonFormat, a.Lineage()
 	return a.createMessage(ctx, a.horizonKey(h.Number), h, new(historypb.Horizon))

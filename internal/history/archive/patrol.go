@@ -33,6 +33,7 @@ func (a *Archiver) patrol(ctx context.Context) {
 			rest = retryAfter
 		} else {
 			a.followAncestors(ctx)
+			a.tryConditions(ctx)
 		}
 		rest = max(rest, min(patrolRest*time.Since(began), time.Duration(a.segments.Load())*time.Second))
 	}

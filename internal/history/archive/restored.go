@@ -59,7 +59,7 @@ func (a *Archive) UnfinishedRestore(ctx context.Context, from, lineage string, n
 	case errors.Is(err, ErrMissing) && (used || owner != nil):
 		return nil, fmt.Errorf("archive %s is not empty; give the restored cluster a new one", a.location)
 	case errors.Is(err, ErrMissing):
-		return nil, nil //nolint:nilnil // This node is the first.
+		return nil, a.CheckConditions(ctx) // This node is the first.
 	case err != nil:
 		return nil, err
 	}

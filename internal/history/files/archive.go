@@ -19,8 +19,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
 
-// claimLag bounds how long after its time a claim can be acknowledged.
-const claimLag = 3 * piecePatience
+const (
+	// claimLag bounds how long after its time a claim can be acknowledged.
+	claimLag = 3 * piecePatience
+	// A job that needs its files is asked about again after awaitedFor.
+	awaitedFor = time.Minute
+)
 
 // Secure archives the files that were claimed during a segment, which is archived next. So a restore has every file that its history says was saved.
 // It needs the word of a majority of the holders, since fewer may all have missed a file. It returns the names of the claims.
@@ -121,11 +125,16 @@ func (s *Store) wait(ctx context.Context, c *historypb.FileClaim, period time.Du
 // isLeftToArchive reports whether a node that lacks a claim need not fetch it.
 func (s *Store) isLeftToArchive(ctx context.Context, c *historypb.FileClaim) bool {
 	keep := s.keepLocal()
-	if !s.isOld(c, keep) || slices.ContainsFunc(c.Files, func(file *reprisev1.FileLayout) bool { return !s.config.Archive.HasClaim(ctx, keyOf(c, file)) }) {
+	if !s.isOld(c, keep) || s.isAwaited(ctx, c, keep) || slices.ContainsFunc(c.Files, func(file *reprisev1.FileLayout) bool { return !s.config.Archive.HasClaim(ctx, keyOf(c, file)) }) {
 		return false
 	}
 	wait, err := s.wait(ctx, c, keep)
 	return wait == 0 && err == nil
+}
+
+// isAwaited reports whether a claim stays for its job's sake. That gives way to a disk that is short, and to its owner's need of room.
+func (s *Store) isAwaited(ctx context.Context, c *historypb.FileClaim, keep time.Duration) bool {
+	return keep > 0 && s.config.Awaited != nil && s.shelf.used(c.Owner) <= s.shelf.quota/2 && s.config.Awaited(ctx, c.Job)
 }
 
 // keepLocal returns how long the node now keeps what is archived, which is the same as for the log's entries.
@@ -142,16 +151,19 @@ func (s *Store) isOld(c *historypb.FileClaim, keep time.Duration) bool {
 
 // release drops the claims that are left to the archive. No node can know that its copy is not the last, so each reads the archive's.
 func (s *Store) release(ctx context.Context) error {
-	keep := s.keepLocal()
+	keep, awaited := s.keepLocal(), map[uint64]bool{}
 	for _, c := range s.shelf.all() {
 		isLost := func(file *reprisev1.FileLayout) bool {
 			_, lost := s.lost.Load(keyOf(c.FileClaim, file))
 			return lost
 		}
-		if s.isOld(c.FileClaim, keep) && (keep == 0 || time.Now().After(c.keptUntil)) && !slices.ContainsFunc(c.Files, isLost) {
-			if err := s.releaseClaim(ctx, c, keep); err != nil {
-				return err
-			}
+		if !s.isOld(c.FileClaim, keep) || keep > 0 && (time.Now().Before(c.keptUntil) || time.Now().Before(c.awaitedUntil)) || slices.ContainsFunc(c.Files, isLost) {
+			continue
+		}
+		if awaited[c.Job] = awaited[c.Job] || s.isAwaited(ctx, c.FileClaim, keep); awaited[c.Job] {
+			c.awaitedUntil = time.Now().Add(min(keep, awaitedFor))
+		} else if err := s.releaseClaim(ctx, c, keep); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -58,8 +58,8 @@ type claim struct {
 	id hash
 	// since is when it came, or zero if that was before the node started.
 	since time.Time
-	// keptUntil, once known, is when the archive has had it for long enough. Only release uses it.
-	keptUntil time.Time
+	// keptUntil, once known, is when the archive has had it for long enough, and awaitedUntil when its job is next asked about. Only release uses them.
+	keptUntil, awaitedUntil time.Time
 	// askedAt is the time of its latest retry, which may be the first that was acknowledged.
 	askedAt atomic.Int64
 	// seenAt has, for each other node, the run in which it had the claim whole. It needs the spreader's lock.
@@ -202,12 +202,15 @@ func (s *shelf) checkRoom(bytes int64) error {
 	return err
 }
 
+func (s *shelf) used(researcher string) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes[ownerOf(researcher)]
+}
+
 // admit refuses more bytes than a researcher may send.
 func (s *shelf) admit(researcher string, bytes int64) error {
-	s.mu.Lock()
-	has := s.bytes[ownerOf(researcher)]
-	s.mu.Unlock()
-	if has+bytes > s.quota {
+	if has := s.used(researcher); has+bytes > s.quota {
 		return refuse(connect.CodeResourceExhausted, "%s has %d MiB of files on the journal nodes, and %d MiB more would pass the limit of %d MiB; "+
 			"files stop counting once only the archive has them, and an operator can raise files_mib", researcher, has>>20, (bytes+1<<20-1)>>20, s.quota>>20)
 	}

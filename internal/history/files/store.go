@@ -40,7 +40,9 @@ type Config struct {
 	// KeepLocal is how long the node keeps files that the archive can have, and Quota and WritesPerSecond are in bytes. 0 means the default.
 	KeepLocal              time.Duration
 	Quota, WritesPerSecond int64
-	Log                    *slog.Logger
+	// Awaited, if set, reports whether a runner may yet need a job's files. They then stay, so that it can start while the archive is down.
+	Awaited func(ctx context.Context, job uint64) bool
+	Log     *slog.Logger
 }
 
 // Store is one journal node's part of the cluster's files, and its way to the rest. It checks nobody's rights.

@@ -339,3 +339,24 @@ func TestAnOldFileStaysWhileItsUploadIsYoung(t *testing.T) {
 		t.Error("a restart has begun the wait again")
 	}
 }
+
+func TestAnOldFileStaysWhileARunnerMayNeedItAndItsOwnerHasRoom(t *testing.T) {
+	for _, trial := range []struct {
+		awaited bool
+		quota   int64
+		stays   bool
+	}{{true, 1 << 20, true}, {false, 1 << 20, false}, {true, 3 * blockBytes, false}} {
+		objects, release := store.NewMemory()
+		defer release()
+		kept, err := archive.Open(objects.Location())
+		c := newCluster(t, Config{Archive: kept, KeepLocal: time.Nanosecond, Quota: trial.quota, Awaited: func(context.Context, uint64) bool { return trial.awaited }})
+		c.must(err)
+		n := c.nodes[0]
+		c.must(n.save(alice, small))
+		c.settle()
+		c.must(n.release(t.Context()))
+		if stays := len(n.shelf.all()) > 0; stays != trial.stays {
+			t.Errorf("%+v: the file stays: %t", trial, stays)
+		}
+	}
+}

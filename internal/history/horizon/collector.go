@@ -38,6 +38,9 @@ type Collector struct {
 	Archived func(ctx context.Context, through model.Epoch) error
 	// SecureCatalog archives two copies of the catalog that reach an epoch, and returns the one for the record after base.
 	SecureCatalog func(ctx context.Context, through model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error)
+	// Known returns the latest record that the node has read, or nil. Look first reads the archive's, if the node has yet to.
+	Known func() *historypb.Horizon
+	Look  func(ctx context.Context)
 }
 
 // Collect returns once the archive holds nothing that had expired by a state of the journal's horizon.
@@ -90,11 +93,12 @@ func (c *Collector) advance(ctx context.Context, base *historypb.Horizon, wanted
 }
 
 // Own returns the archive's latest record. Of an ancestor's that is not of the source's history, it returns only the number.
-func Own(ctx context.Context, kept *archive.Archive, src records.Source) (*historypb.Horizon, error) {
+func Own(ctx context.Context, kept *archive.Archive, src *cluster.Source) (*historypb.Horizon, error) {
 	record, err := kept.Horizon(ctx)
 	if record == nil || kept.Wrote(record) {
 		return record, err
 	}
+	src.CatchUp(ctx) // A node that has just started may not have indexed its own log.
 	head, err := src.Head(ctx)
 	var own *journalpb.HorizonMove
 	if err == nil && uint64(head.Chained) >= record.Epoch {

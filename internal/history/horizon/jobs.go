@@ -72,6 +72,11 @@ func (c *Collector) keptJobs(ctx context.Context, known *census, base *historypb
 	} else if err := known.search(ctx, add, "hold = true"); err != nil {
 		return nil, err
 	}
+	lenders, err := Lenders(func(query *journalpb.Query) (*journalpb.Answer, error) { return known.ask(ctx, query) })
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(candidates, lenders)
 	// The members of an array use its files, and so does a later retry of it.
 	kept := map[uint64]*historypb.KeptJob{}
 	lend := func(job *reprisev1.Job) bool {
@@ -92,7 +97,7 @@ func (c *Collector) keptJobs(ctx context.Context, known *census, base *historypb
 			continue
 		} else if err != nil {
 			return nil, err
-		} else if len(answer.Jobs) == 0 || grid.Expired(answer.Jobs[0], horizon) {
+		} else if len(answer.Jobs) == 0 || grid.Expired(answer.Jobs[0], horizon) && !lenders[id] || deleted(answer.Jobs[0], base) {
 			continue
 		}
 		job := answer.Jobs[0]

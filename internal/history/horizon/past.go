@@ -3,6 +3,7 @@ package horizon
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -65,6 +66,8 @@ func (p *Past) Read(ctx context.Context, h *historypb.Horizon, request *historyp
 		err = p.tape(ctx, h, job, request, emit)
 	case request.Topic == historypb.Topic_TOPIC_CELL_DIGESTS && job != nil:
 		err = p.digests(ctx, h, job, request, emit)
+	case request.Topic == historypb.Topic_TOPIC_TIMES && from == h.Epoch: // Whoever follows the horizon asks for it, and must need no extract.
+		err = emit(binary.LittleEndian.AppendUint64(nil, uint64(h.Time)), model.Epoch(from))
 	case request.Topic == historypb.Topic_TOPIC_TIMES:
 		through, err = p.times(ctx, h, from, through, emit)
 	case request.Topic == historypb.Topic_TOPIC_MARKERS:

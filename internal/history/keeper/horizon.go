@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -19,15 +20,18 @@ import (
 
 const (
 	// reachEvery is how often a collector looks whether the archive has caught up.
-	reachEvery      = 250 * time.Millisecond
-	firstLookWithin = 2 * time.Second
+	reachEvery                         = 250 * time.Millisecond
+	firstLookWithin, firstRecordWithin = 2 * time.Second, 5 * time.Second
 )
 
 // knownHorizon is the latest of the archive's records that the node has read.
 type knownHorizon struct {
-	first  sync.Once
-	mu     sync.Mutex
-	record *historypb.Horizon
+	first sync.Once
+	// read says that FollowHorizon has had an answer.
+	read       atomic.Bool
+	looksUntil atomic.Pointer[time.Time]
+	mu         sync.Mutex
+	record     *historypb.Horizon
 }
 
 // Horizon returns the record with which the history is known to begin, or nil.
@@ -51,17 +55,34 @@ func (k *Keeper) FollowHorizon(ctx context.Context) error {
 		return nil
 	}
 	record, err := horizon.Own(ctx, k.archive, k.source)
-	if record.GetEpoch() == 0 {
+	if record.GetEpoch() != 0 {
+		k.adopt(record)
+	}
+	if err != nil {
 		return err
 	}
-	k.adopt(record)
-	for lane, first := range record.Segments {
+	k.horizon.read.Store(true)
+	for lane, first := range record.GetSegments() {
 		// An ancestor's record does not speak for the segments that this lineage archives again.
 		if r := k.replica(model.LaneID(lane)); r != nil && k.archive.Wrote(record) {
 			err = errors.Join(err, r.index.Expire(first))
 		}
 	}
 	return err
+}
+
+// lookOnce is for a request that comes just after the node's start, when a new lineage may not be in the archive yet.
+// If the archive is down, only the first requests wait for it.
+func (k *Keeper) lookOnce(ctx context.Context) {
+	if k.horizon.read.Load() {
+		return
+	}
+	k.horizon.looksUntil.CompareAndSwap(nil, new(time.Now().Add(firstRecordWithin)))
+	ctx, cancel := context.WithDeadline(ctx, *k.horizon.looksUntil.Load())
+	defer cancel()
+	for ctx.Err() == nil && k.FollowHorizon(ctx) != nil {
+		history.Sleep(ctx, reachEvery)
+	}
 }
 
 // overtaken reports whether a read that began under a record has failed because the archive has a later one.
@@ -110,7 +131,7 @@ func (k *Keeper) Collector(checkpoint func(context.Context) error) *horizon.Coll
 		return nil
 	}
 	return &horizon.Collector{
-		Archive: k.archive, Source: k.source, Catalog: k.wholeCatalog,
+		Archive: k.archive, Source: k.source, Catalog: k.wholeCatalog, Known: k.Horizon, Look: k.lookOnce,
 		Archived: func(ctx context.Context, through model.Epoch) error { return k.awaitArchived(ctx, through, checkpoint) },
 		SecureCatalog: func(ctx context.Context, through model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error) {
 			r, err := k.wholeControl()

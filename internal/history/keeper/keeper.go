@@ -205,7 +205,7 @@ func (k *Keeper) Problems() []string {
 			problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
 		}
 		if r.archiver != nil {
-			for _, err := range []error{r.archiver.Problem(), r.archiver.Unrestorable()} {
+			for _, err := range []error{r.archiver.Problem(), r.archiver.Unrestorable(), r.archiver.Unconditional()} {
 				if err != nil {
 					problems = append(problems, fmt.Sprintf("%s: %v", k.config.Self, err))
 				}

@@ -1,6 +1,7 @@
 """Finds past jobs, and lays them side by side."""
 
 import json
+import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date, datetime, time, timedelta
@@ -130,11 +131,16 @@ class Runs(Sequence[Run]):
 
     def _series(self, name: str) -> dict[int, tuple[list[float], list[float]]]:
         series: dict[int, tuple[list[float], list[float]]] = {run.id: ([], []) for run in self}
-        request = {"jobs": list(series), "name": name}
+        request, expired = {"jobs": list(series), "name": name}, set[int]()
         for piece in self._transport.stream("ReadMetric", lambda: request, DERIVING_S, resumes=False):
+            if piece.get("expired"):
+                expired.add(int(piece["job"]))
             # After a failover the offsets start again.
             for numbers, key in zip(series[int(piece["job"])], ("seconds", "values"), strict=True):
                 numbers[int(piece.get("offset", 0)) :] = map(float, piece.get(key, ()))
+        if expired:
+            text = f"{len(expired)} of the jobs have expired, such as job {min(expired)}, so their numbers are left out"
+            warnings.warn(text, stacklevel=3)
         return series
 
 

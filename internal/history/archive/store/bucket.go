@@ -115,10 +115,15 @@ func (b *bucket) ReadRange(ctx context.Context, key string, offset, size uint64)
 }
 
 func (b *bucket) Create(ctx context.Context, key string, data []byte) error {
-	return b.use(ctx, key, func(opened *blob.Bucket) error {
+	_, err := b.create(ctx, key, data)
+	return err
+}
+
+func (b *bucket) create(ctx context.Context, key string, data []byte) (created bool, _ error) {
+	err := b.use(ctx, key, func(opened *blob.Bucket) error {
 		for ; ; history.Sleep(ctx, conflictWait) {
 			err := opened.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: contentType, IfNotExist: true, MaxConcurrency: 1})
-			if gcerrors.Code(err) == gcerrors.FailedPrecondition {
+			if created = err == nil; gcerrors.Code(err) == gcerrors.FailedPrecondition {
 				return nil
 			}
 			// S3 answers so while another creation is under way, which may yet fail.
@@ -127,6 +132,7 @@ func (b *bucket) Create(ctx context.Context, key string, data []byte) error {
 			}
 		}
 	})
+	return created, err
 }
 
 func (b *bucket) Write(ctx context.Context, key string, fill func(io.Writer) error) error {

@@ -149,3 +149,25 @@ func TestAListingNeedsNoDates(t *testing.T) {
 		t.Error(names, err)
 	}
 }
+
+func TestABucketThatIgnoresConditionsOrKeepsVersionsIsKnown(t *testing.T) {
+	for _, odd := range []bool{false, true} {
+		var writes atomic.Int64
+		s := served(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				w.Header().Set("X-Amz-Version-Id", map[bool]string{false: "null", true: "1"}[odd])
+				_, _ = w.Write([]byte{0})
+			} else if writes.Add(1) > 1 && !odd {
+				refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+			}
+		})
+		for range 2 {
+			if err := CheckConditions(t.Context(), s); odd != errors.Is(err, ErrUnconditional) || !odd && err != nil {
+				t.Errorf("conditions are ignored: %t; %v", odd, err)
+			}
+		}
+		if versioned, err := Versioned(t.Context(), s, "key"); versioned != odd || err != nil {
+			t.Errorf("versions are kept: %t; got %t, %v", odd, versioned, err)
+		}
+	}
+}

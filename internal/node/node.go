@@ -153,7 +153,7 @@ func wait(ctx context.Context, mesh *live.Node) error {
 
 // watch monitors a worker or an agent until it stops.
 func (o *Options) watch(ctx context.Context, config monitor.Config, fs disk.FS) error {
-	config.Keep = o.keepIn(fs)
+	config.Keep, config.Hints = o.keepIn(fs), identity.LastJournals(fs)
 	_, stop, err := o.startMonitor(config)
 	if err != nil {
 		return err

@@ -109,11 +109,12 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		return err
 	}
 	var end restore.End
-	for _, name := range names {
+	// The copy comes last, since an old cluster that still runs may go on for only so long between the first node and the others.
+	for i, name := range names {
 		fmt.Fprintf(command.ErrOrStderr(), "Restoring %s...\n", name)
 		options := restore.Options{
 			From: r.from, Lineage: r.lineage, Archive: cluster.ArchiveLocation(), Setting: cluster.Archive, Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
-			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial, Copy: !r.noCopy,
+			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial, Copy: !r.noCopy && i == len(names)-1,
 		}
 		if end, err = restore.Node(command.Context(), options); err == nil {
 			err = restore.MarkFinished(options.Dir)

@@ -79,6 +79,12 @@ func isAnothers(owner *journalpb.ArchiveOwner, name *journalpb.ClusterName) bool
 	return id != "" && id != name.GetId()
 }
 
+// IsOfAnother reports whether the archive is known to bear another id than a cluster's. Each comes with an authority of its own.
+func (a *Archive) IsOfAnother(ctx context.Context, cluster string) bool {
+	owner, err := a.owner(ctx)
+	return err == nil && cluster != "" && isAnothers(owner, &journalpb.ClusterName{Id: cluster})
+}
+
 // admits reports whether a cluster may use an archive that bears a name. The root lineage has no prefix to keep it apart, so it needs the very name.
 func admits(owner *journalpb.ArchiveOwner, cluster Cluster) bool {
 	if name := cluster.Name(); LineageOf(name) != Root || owner.Format != rootFormat && cluster.Blank() {

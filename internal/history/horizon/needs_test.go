@@ -83,7 +83,7 @@ func TestAFileThatALogNamesReadsAsLostAndNotAsUnknown(t *testing.T) {
 	job, _ := c.script()
 	named, other := strings.Repeat("1", 64), strings.Repeat("2", 64)
 	for i, text := range []string{`{"begin": true}`, `{"log": [["` + record.EntryName + `", {"op": "save", "file": {"sha256": "` + named + `"}}]]}`} {
-		message := &reprisev1.ClientMessage{Job: job.Id, Seq: uint64(i + 1), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: text}}}
+		message := &reprisev1.ClientMessage{Job: job.Id, Seq: uint64(i + 1), Key: uint64(i + 1), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: text}}}
 		_, err := client.Call(t.Context(), c.Client, client.API.Send, &reprisev1.SendRequest{Session: "s", Messages: []*reprisev1.ClientMessage{message}})
 		c.must(err)
 	}

@@ -172,6 +172,11 @@ func holdsJournal(files disk.FS) bool {
 
 // forget drops the files that would mislead a node in another cluster.
 func forget(files disk.FS) error {
+	return errors.Join(remove(files, addressesFile), forgetLineage(files))
+}
+
+// forgetLineage is forget, but for the journal nodes' addresses.
+func forgetLineage(files disk.FS) error {
 	return errors.Join(operators.Forget(files), remove(files, originFile), forgetHistory(files))
 }
 

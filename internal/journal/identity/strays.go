@@ -118,7 +118,10 @@ func (r *Record) Rejoin(cause error) (bool, error) {
 	if !ok || r.holdsEntries() { // Some may have come while it stopped.
 		return ok, nil
 	}
-	if err := forget(r.Disk); err != nil {
+	if err := keepAddresses(r.Disk); err != nil {
+		r.Log.Warn("cannot keep the journal nodes' addresses", "error", err)
+	}
+	if err := forgetLineage(r.Disk); err != nil {
 		return true, err
 	}
 	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Lineage: found.lineage}, Ended: r.known.Ended})

@@ -23,8 +23,12 @@ func TestANodeWithoutAJournalFollowsMostJournalNodes(t *testing.T) {
 				t.Fatalf("%q: one node of another lineage talks to %s, or stops it: %v", order, n.Self, n.stopped)
 			}
 			meet(n, next[1])
+			n.must(server.SaveTopology(n.Disk, n.Founding))
 			if again, err := n.Rejoin(n.stopped); !again || err != nil || witness.Remembers(n.Disk) || !meet(n.start(), next[0]) {
 				t.Fatalf("%q: %s does not start afresh: %v, %v", order, n.Self, again, err)
+			}
+			if len(LastJournals(n.Disk)) != len(n.Founding.Nodes) {
+				t.Errorf("%q: %s has forgotten where the journal nodes are", order, n.Self)
 			}
 			if meet(n, old[2]) || n.stopped != nil {
 				t.Errorf("%q: a stray talks to %s, or stops it: %v", order, n.Self, n.stopped)

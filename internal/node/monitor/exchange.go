@@ -28,6 +28,8 @@ type exchange struct {
 	*Monitor
 	env   actor.Env
 	heard map[model.NodeID]heard
+	// told says that a journal node has sent a topology.
+	told bool
 }
 
 type heard struct {
@@ -91,6 +93,12 @@ func (e *exchange) send(status *reprisev1.NodeStatus) {
 			others = append(others, model.NodeID(node.Id))
 		}
 		targets = append(slices.Clone(targets), uint32(others[e.env.Rand().IntN(len(others))]))
+		// A hint and the configuration may differ about a node's address, and either may be right.
+		if !e.told && len(e.Hints) > 0 {
+			hint := e.Hints[e.env.Rand().IntN(len(e.Hints))]
+			e.env.Learn(model.NodeID(hint.Id), hint.MeshAddress)
+			targets = append(targets, hint.Id)
+		}
 	}
 	for _, node := range targets {
 		e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.PortMonitor}, status)
@@ -131,6 +139,7 @@ func (e *exchange) noted(m *meshpb.StatusNoted) {
 	if m.Topology == nil || !e.Members.Adopt(m.Topology) {
 		return
 	}
+	e.told = true
 	e.learn(m.Topology)
 	e.env.Send(e.local(actor.PortMain), m.Topology)
 	if e.Keep != nil {

@@ -40,7 +40,9 @@ type Config struct {
 	Mesh    *live.Node
 	Members *access.Members
 	// Seeds are journal nodes to try when none in the topology answers. The mesh knows their addresses.
-	Seeds   []model.NodeID
+	Seeds []model.NodeID
+	// Hints are tried too, each at its own address, until a topology has come.
+	Hints   []*journalpb.JournalNode
 	Release string
 	// Zone is the one that the node was started in, if any.
 	Zone string

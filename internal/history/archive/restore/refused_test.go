@@ -28,6 +28,7 @@ func change(t *testing.T, c *nodetest.Cluster, request *reprisev1.ChangeTopology
 func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 	t.Parallel()
 	old, removed := newCluster(t, local.Shape{Archive: "archive", Workers: 3}), model.NodeOf(model.Worker, 3)
+	earlier := newCluster(t, local.Shape{}) // Its authority is older than the history's end, as in any drill beside a running cluster.
 	old.Start(slices.DeleteFunc(old.Nodes(), func(id model.NodeID) bool { return id == removed })...)
 	old.Submit(relay, relayOf(1<<30))
 	change(t, old, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: removed.String()}}})
@@ -35,9 +36,10 @@ func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 	awaitArchived(t, old, old.Wait(old.Submit(relay, relayOf(4))).EndEpoch+150)
 	old.Stop(old.Nodes()...)
 
-	for c, refuses := range map[*nodetest.Cluster]bool{old: true, newCluster(t, local.Shape{}): false} {
+	for c, refuses := range map[*nodetest.Cluster]bool{old: true, earlier: false, newCluster(t, local.Shape{}): false} {
 		o := restore.Options{
 			From: old.ArchiveLocation(), Archive: filepath.Join(t.TempDir(), "new"), Topology: c.Topology(), Node: model.NodeOf(model.Journal, 1), Dir: t.TempDir(),
+			Cluster: c.ID,
 		}
 		var err error
 		if o.AuthoritySince, err = c.AuthoritySince(); err == nil {

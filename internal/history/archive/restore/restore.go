@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -23,8 +25,14 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
-// mostGrowth is how far the old cluster may go on between the first node of a rehearsal and the last.
-const mostGrowth = time.Hour
+const (
+	// mostGrowth is how far the old cluster may go on between the first node of a rehearsal and the last.
+	mostGrowth   = time.Hour
+	copyAttempts = 3
+)
+
+var errHorizonMoved = errors.New("the old cluster keeps moving its horizon, so its history cannot be copied whole; " +
+	"run `reprise horizon keep forever` there until the restore is done")
 
 // Options describe the restore of one journal node. Every journal node of the new
 // cluster is restored with the same From, Archive and Topology.
@@ -52,7 +60,7 @@ type Options struct {
 	// Rand, if set, is what the new lineage is drawn from.
 	Rand io.Reader
 	// AuthoritySince is when the new cluster's authority was made. One from before the history's end may have issued
-	// the old cluster's certificates, so what that cluster refused stays refused.
+	// the old cluster's certificates, so what that cluster refused stays refused, unless the two have different ids.
 	AuthoritySince time.Time
 	// Partial allows an archive that lacks segments.
 	Partial bool
@@ -167,26 +175,43 @@ func (o Options) inventory(ctx context.Context, kept *archive.Archive, at *histo
 	return lacks, suggestPartial(err, o.Partial)
 }
 
-// copyHistory fails if the copy lacks more than the old archive did, as when the old cluster has deleted some meanwhile.
+// copyHistory fails if the copy lacks more than the old archive did. It begins again if the old cluster may have deleted some meanwhile.
 func (o Options) copyHistory(ctx context.Context, from *source, plan *historypb.RecoveryPlan, known archive.Lacks) error {
 	heir, err := archive.OpenLineage(o.Archive, plan.Lineage)
 	if err != nil {
 		return err
 	}
 	defer heir.Close()
-	return heir.CopyInherited(ctx, func(copied *archive.Archive) error {
-		lacks, err := copied.Inventory(ctx, plan.Origin.Extent)
-		if err == nil && len(lacks.Files)+len(lacks.Pasts) > len(known.Files)+len(known.Pasts) {
-			err = lacks.Err()
+	for range copyAttempts {
+		before, unread := from.Archive().Horizon(ctx)
+		if unread != nil && !o.Partial {
+			return unread
 		}
-		record, unread := copied.Horizon(ctx)
-		if err = cmp.Or(err, unread); err == nil && copied.Wrote(record) && record.Epoch > uint64(from.End) {
-			return errors.New("the old cluster has moved its horizon past the restored history; set a new `archive`, and restore again")
-		} else if err != nil {
-			return fmt.Errorf("the history has not been copied whole, so repeat the restore: %w", err)
+		err = heir.CopyInherited(ctx, func(copied *archive.Archive) error {
+			if after, err := from.Archive().Horizon(ctx); unread == nil && (err != nil || !proto.Equal(before, after)) {
+				return cmp.Or(err, errHorizonMoved)
+			}
+			return checkCopy(ctx, copied, plan.Origin, known)
+		})
+		if !errors.Is(err, errHorizonMoved) {
+			break
 		}
-		return nil
-	})
+	}
+	return err
+}
+
+func checkCopy(ctx context.Context, copied *archive.Archive, at *historypb.Origin, known archive.Lacks) error {
+	lacks, err := copied.Inventory(ctx, at.Extent)
+	if err == nil && len(lacks.Objects) > len(known.Objects) {
+		err = lacks.Err()
+	}
+	record, unread := copied.Horizon(ctx)
+	if err = cmp.Or(err, unread); err == nil && copied.Wrote(record) && record.Epoch > at.Epoch {
+		return errors.New("the old cluster has moved its horizon past the restored history; set a new `archive`, and restore again")
+	} else if err != nil {
+		return fmt.Errorf("the history has not been copied whole, so repeat the restore: %w", err)
+	}
+	return nil
 }
 
 // noticesScope is the one in which the restored nodes will look.
@@ -211,7 +236,7 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 	}
 	plan := &historypb.RecoveryPlan{Term: 1, Lineage: archive.NewLineage(cmp.Or(o.Rand, rand.Reader)), Parent: o.Lineage, Parties: []uint32{uint32(o.Node)}}
 	err := from.plan(ctx, plan, o.Topology)
-	if err == nil && o.AuthoritySince.Before(endTime) {
+	if err == nil && o.AuthoritySince.Before(endTime) && !from.Archive().IsOfAnother(ctx, o.Cluster) {
 		err = inheritRefusals(plan.Topology, from.Topology)
 		inheritZones(plan.Topology, from.Topology)
 	}

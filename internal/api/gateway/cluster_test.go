@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
@@ -159,7 +161,7 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	}))
 	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source(), Log: c.log})
-	g.ServeHorizon(&horizon.Collector{Source: history.Source()})
+	g.ServeHorizon(&horizon.Collector{Archive: must(archive.Open(c.t.TempDir())), Source: history.Source(), Known: history.Horizon, Look: func(context.Context) {}})
 	g.ServeLogins(c.provider)
 	g.MountInternal(history.Handler())
 	c.gateways = append(c.gateways, g)

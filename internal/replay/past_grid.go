@@ -3,6 +3,7 @@ package replay
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -145,6 +146,41 @@ func (p *PastGrid) runAgain(ctx context.Context, way loading, through model.Epoc
 		visit(g, seal, g.Seal(seal))
 		return nil
 	}))
+}
+
+// loadingsIn returns, by epoch, how the grid that wrote it came to be, wherever that differs from the epoch before.
+func loadingsIn(ctx context.Context, r *reader) (map[model.Epoch]loading, error) {
+	checkpoint, err := r.checkpoint(ctx, model.ControlLane, 0)
+	if err != nil {
+		return nil, err
+	}
+	p, err := LoadPast(r.src, checkpoint.GetState())
+	if err != nil || p.Rules().LoadsExactly() {
+		return nil, err
+	}
+	found, errSettled := map[model.Epoch]loading{}, errors.New("no later epoch is in doubt")
+	err = r.src.Lane(ctx, model.ControlLane, r.from+1, r.through, true, feedGrid(p.Apply, func(seal model.Seal) error {
+		before := p.Grid
+		if p.Seal(ctx, seal); p.Grid != before {
+			found[seal.Epoch] = p.began
+		} else if !p.inDoubt || p.resigned {
+			return errSettled
+		}
+		return nil
+	}))
+	if errors.Is(err, errSettled) {
+		err = nil
+	}
+	return found, err
+}
+
+// applyTo returns a grid as it would be if it had been loaded in this way just now.
+func (l loading) applyTo(g *grid.Grid) (*grid.Grid, error) {
+	g, err := grid.Load(g.Save())
+	if err == nil {
+		g.ForgetElders(l.forgotten)
+	}
+	return g, err
 }
 
 // feedGrid takes the control lane's inputs, with carried bytes.

@@ -27,13 +27,25 @@ func WhatIf(ctx context.Context, src history.Source, fault uint64, options WhatI
 	if err != nil {
 		return nil, err
 	}
-	return fallingBack(ctx, whole, func(r *reader) (*Containment, error) { return playWithout(ctx, r, fault, options) })
+	return fallingBack(ctx, whole, func(r *reader) (*Containment, error) {
+		loadings, err := loadingsIn(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		for _, way := range loadings {
+			if way.checkpoint < r.from { // The grid that wrote the history was never loaded from this checkpoint.
+				options.From = way.checkpoint
+				return WhatIf(ctx, src, fault, options)
+			}
+		}
+		return playWithout(ctx, r, fault, options, loadings)
+	})
 }
 
-func playWithout(ctx context.Context, reader *reader, fault uint64, options WhatIfOptions) (*Containment, error) {
+func playWithout(ctx context.Context, reader *reader, fault uint64, options WhatIfOptions, loadings map[model.Epoch]loading) (*Containment, error) {
 	reader.carried = true
 	reader.only(dealRound(0, reader.dataLanes()*model.ShardsPerLane, model.ShardsPerLane), true)
-	w := &whatIf{reader: reader, parallel: cmp.Or(options.Parallel, -1), courier: newCourier(reader, options.Test == DeriveCrossings)}
+	w := &whatIf{reader: reader, fault: fault, loadings: loadings, parallel: cmp.Or(options.Parallel, -1), courier: newCourier(reader, options.Test == DeriveCrossings)}
 	if err := w.load(ctx); err != nil {
 		return nil, err
 	}
@@ -66,6 +78,9 @@ func playWithout(ctx context.Context, reader *reader, fault uint64, options What
 type whatIf struct {
 	reader           *reader
 	actual, imagined *grid.Grid
+	fault            uint64
+	// loadings are as in PastGrid. Both grids follow them.
+	loadings map[model.Epoch]loading
 	// shards holds every shard, lane by lane.
 	shards  []*imaginedShard
 	courier *courier
@@ -110,6 +125,18 @@ func (w *whatIf) load(ctx context.Context) error {
 	})
 }
 
+func (w *whatIf) reload(way loading) (err error) {
+	if w.actual, err = way.applyTo(w.actual); err != nil {
+		return err
+	} else if w.imagined, err = way.applyTo(w.imagined); err != nil {
+		return err
+	}
+	if w.imagined.Omit(w.fault); w.judge.exposure != nil {
+		w.judge.exposure.grid = w.actual
+	}
+	return nil
+}
+
 func (w *whatIf) shardOf(id model.CellID) *imaginedShard { return w.shards[slicing(1).sliceOf(id)] }
 
 func (w *whatIf) play(ctx context.Context, epochs []epochInputs) error {
@@ -143,6 +170,11 @@ func (w *whatIf) play(ctx context.Context, epochs []epochInputs) error {
 }
 
 func (w *whatIf) playEpoch(ctx context.Context, e *epochInputs, saved []model.CellDigest) error {
+	if way, loaded := w.loadings[e.seal.Epoch]; loaded {
+		if err := w.reload(way); err != nil {
+			return err
+		}
+	}
 	late := w.courier.takeUnstamped()
 	for in := range model.Inputs(e.control) {
 		if err := checkCarried(in); err != nil {

@@ -42,6 +42,7 @@ func (o RerunOptions) bundle(r *record.Record) (*Bundle, error) {
 		return nil, err
 	}
 	changed.fetch, changed.Manifest.Threads, changed.Manifest.RetryUnknown = b.fetch, b.Manifest.Threads, b.Manifest.RetryUnknown
+	changed.Manifest.Given = b.Manifest.Given
 	changed.Manifest.Format = b.Manifest.Format // The record's answers fit only its own seeds and strands.
 	for _, file := range b.Manifest.Files {
 		if changed.find(file.Name) < 0 {

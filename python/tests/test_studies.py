@@ -69,6 +69,28 @@ def test_failed_items_are_retried_alone(client):
     assert again.results(PATIENCE_S) == client.submit(source=ECHO, after=again).result(PATIENCE_S) == [0, 1, 2]
     assert [run.parent for run in again.runs()] == [sweep.id, again.id, sweep.id]
     assert again.retry_failed().id == again.id
+    assert again.status().faults == lenient.continue_with(source=ECHO).status().faults == (fault.id,)
+
+
+def test_a_continuation_rests_on_the_jobs_whose_results_it_keeps(cluster, client, tmp_path):
+    def earlier_jobs(args):
+        (job := fit.continue_with(source=ECHO, args=args)).wait(PATIENCE_S)
+        return cluster.cli_json("verify", job.export(tmp_path / f"{job.id}.evidence")).get("earlier_jobs", 0)
+
+    sweep = client.map(source=POINT, items=[{"x": 1}, {"x": 2.0}])
+    fit = client.submit(source=ECHO, after=sweep)
+    taken = {"results": fit.result(PATIENCE_S), "sources": [run.id for run in sweep.runs()]}
+    assert [earlier_jobs(args) for args in (None, taken | {"more": 1}, taken | {"results": [1, 3]})] == [2, 2, 0]
+
+
+def test_diff_sees_that_a_continuation_sent_another_circuit(client):
+    first = client.submit(source=SHOTS, args={"x": 0})
+    first.wait(PATIENCE_S)
+    same, other = (first.continue_with(source=SHOTS, args={"x": x}) for x in (0, 2 * math.pi))
+    assert same.wait(PATIENCE_S).state == other.wait(PATIENCE_S).state == "succeeded"
+    assert not first.diff(same).differences
+    for job in first, same:
+        assert "the commands differ" in job.diff(other).differences[0].detail
 
 
 def test_any_result_passes_through_a_retry_and_evidence(cluster, client, tmp_path):
@@ -86,6 +108,7 @@ def test_a_large_array_is_cancelled_whole(client):
     sweep.cancel()
     assert sweep.wait(PATIENCE_S).state == "cancelled"
     assert [run.state for run in sweep.runs()] == ["cancelled"] * 3
+    assert f"cancelled job {sweep.id}" in str(member(client, sweep, 2).why())
 
 
 def test_one_file_proves_a_figure_back_to_its_shots(cluster, client, user, tmp_path):

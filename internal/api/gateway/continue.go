@@ -97,11 +97,9 @@ func (g *Gateway) lastBorrowable(ctx context.Context, job *reprisev1.Job, owner,
 // sendInstalments saves the rest of a loan. Lanes drop those that an earlier attempt has saved.
 func (g *Gateway) sendInstalments(ctx context.Context, job *reprisev1.Job, loan *rerun.Loan, showLife func() error) error {
 	shown := time.Now()
-	for in := range loan.Instalments(model.JobID(job.Id), int(job.Lanes), model.Epoch(job.StartEpoch)) {
-		var one pieces
-		one.add(in)
+	for batch := range loan.Instalments(model.JobID(job.Id), int(job.Lanes), model.Epoch(job.StartEpoch)) {
 		for saved := false; !saved; {
-			switch _, err := g.save(ctx, one); {
+			switch err := g.saveWhole(ctx, batch); {
 			case err == nil, errors.As(err, new(*producer.ForgottenError)): // The part has waited for none for so long that it has all, or has failed.
 				saved = true
 			case errors.Is(err, producer.ErrBusy):
@@ -120,12 +118,27 @@ func (g *Gateway) sendInstalments(ctx context.Context, job *reprisev1.Job, loan 
 	return nil
 }
 
+// saveWhole goes on if the caller leaves once it has begun, since that would start only some of a job's parts.
+func (g *Gateway) saveWhole(ctx context.Context, batch []*model.Input) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var all pieces
+	for _, in := range batch {
+		all.add(in)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+	defer cancel()
+	_, err := g.save(ctx, all)
+	return err
+}
+
 // continuation returns the spec of a job that continues another. It does not take over that job's service or its readers.
 func continuation(job *reprisev1.Job, program rerun.Program, owner string) *reprisev1.JobSpec {
 	old := job.GetSpec()
 	spec := &reprisev1.JobSpec{
 		Name: strings.TrimSuffix(program.Filename, path.Ext(program.Filename)), Continues: job.Id,
-		ArgsJson: cmp.Or(program.ArgsJSON, old.GetArgsJson()), Seed: cmp.Or(old.GetSeed(), job.Id), Parts: old.GetParts(), OnFault: old.GetOnFault(),
+		ArgsJson: withResultsLast(job, program.ArgsJSON), Seed: cmp.Or(old.GetSeed(), job.Id), Parts: old.GetParts(), OnFault: old.GetOnFault(),
 		Links: old.GetLinks(), Millicores: old.GetMillicores(), MemoryMib: old.GetMemoryMib(), NoFreedTime: old.GetNoFreedTime(),
 	}
 	if owner == job.Owner {

@@ -59,6 +59,9 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	if amend != nil {
 		amend(submit)
 	}
+	if err := g.nameSources(ctx, submit); err != nil {
+		return nil, err
+	}
 	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)-len(req.ItemsJson)+proto.Size(submit.Loan)+proto.Size(plan)); err != nil {
 		return nil, err
 	}

@@ -107,7 +107,7 @@ type job struct {
 	unaskedBytes int64
 	untaken      waitingMail
 	cramped      cramped
-	supervisors  []*supervisor
+	supervisors  supervisors
 
 	reservations    table[reservation]
 	lastReservation uint64
@@ -321,9 +321,7 @@ func (c *Cell) countMemory(census *vm.Census) {
 			r.count(census)
 		}
 	}
-	for _, s := range c.supervisors {
-		census.Bytes(s.bytes())
-	}
+	c.countSupervisors(census)
 	countSettings(census, c.latestSettings)
 	census.Bytes(int64(c.calls.len()+c.outgoingCalls()+c.shared.Len())*entryBytes + 8*int64(len(c.listeners)))
 	if c.rules.KeepsMailApart() {

@@ -10,42 +10,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
-// supervisor restarts its processes when they fail. Its handle is its index
-// plus one, and is higher than its parent's. Handle 0 is the job.
-type supervisor struct {
-	parent   int
-	depth    int
-	limit    int
-	within   model.Time
-	all      bool
-	restarts []model.Time
-}
-
-func (s *supervisor) bytes() int64 { return entryBytes + 8*int64(s.limit) }
-
-// allow counts a restart, unless there have been too many of late.
-func (s *supervisor) allow(now model.Time) bool {
-	s.restarts = slices.DeleteFunc(s.restarts, func(t model.Time) bool { return t < now-s.within })
-	if len(s.restarts) >= s.limit {
-		return false
-	}
-	s.restarts = append(s.restarts, now)
-	return true
-}
-
-// subtrees marks, by handle, the supervisors at or below the given ones.
-func (c *Cell) subtrees(roots ...int) []bool {
-	c.spend(int64(len(c.supervisors)+c.processes.len()) * fuelVisit)
-	inside := make([]bool, len(c.supervisors)+1)
-	for _, root := range roots {
-		inside[root] = true
-	}
-	for i, s := range c.supervisors {
-		inside[i+1] = inside[i+1] || inside[s.parent]
-	}
-	return inside
-}
-
 func reasonFor(err error) reprisev1.Reason {
 	if coded, ok := errors.AsType[*vm.Error](err); ok {
 		switch coded.Code {
@@ -68,9 +32,9 @@ func describe(err error) string {
 func (c *Cell) fail(p *process, err error) {
 	c.abandon()
 	exhausted := 0 // the highest supervisor that has given up
-	for handle := p.supervisor; handle != 0; handle = c.supervisors[handle-1].parent {
-		s := c.supervisors[handle-1]
-		if !s.allow(c.now) {
+	for handle := p.supervisor; handle != 0; handle = c.supervisors.of(handle).parent {
+		s := c.supervisors.of(handle)
+		if !c.allowRestart(handle) {
 			exhausted = handle
 			continue
 		}
@@ -91,14 +55,10 @@ func (c *Cell) fail(p *process, err error) {
 // them start afresh, except for the one that handles the fault.
 func (c *Cell) resetSubtree(root, handler int) []*process {
 	inside := c.subtrees(root)
-	for i, s := range c.supervisors {
-		if inside[i+1] && i+1 != handler {
-			s.restarts = nil
-		}
-	}
+	c.forgetRestarts(func(handle int, _ model.Time) bool { return handle != handler && inside(handle) })
 	var members []*process
 	for p := range c.processes.all {
-		if inside[p.supervisor] {
+		if inside(p.supervisor) {
 			members = append(members, p)
 		}
 	}
@@ -184,7 +144,9 @@ func (c *Cell) failJob(pid uint64, err error) {
 
 // faulted does what the grid has resolved for one of its faults.
 func (c *Cell) faulted(fault *journalpb.FaultNotice) {
-	c.redeem(fault.Lost, fault.Revoked)
+	if c.redeem(fault.Lost, fault.Revoked); fault.Abort != nil {
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Abort{Abort: fault.Abort}})
+	}
 	var lost []*reservation
 	for _, id := range fault.Revoked {
 		if r := c.current(id); r != nil && r.held() {

@@ -168,7 +168,7 @@ func (c *Cell) supervisorArg(a *arguments, param string, v vm.Value) int {
 		return 0
 	}
 	handle, _ := v.AsInt()
-	if handle < 1 || handle > int64(len(c.supervisors)) {
+	if handle < 1 || handle > int64(c.supervisors.count) {
 		a.fail(vm.CodeValue, "%s must come from supervisor() in this part, not be %s", param, v.String())
 		return 0
 	}
@@ -176,25 +176,25 @@ func (c *Cell) supervisorArg(a *arguments, param string, v vm.Value) int {
 }
 
 func hostSupervisor(c *Cell, a *arguments) (vm.Value, error) {
-	s := &supervisor{
+	s := policy{
 		limit:  int(a.between("restarts", cmp.Or(a.at(0), vm.Int(3)), 0, maxRestarts)),
 		within: a.duration("within", cmp.Or(a.at(1), vm.Int(60))),
 		all:    a.choice("strategy", cmp.Or(a.at(2), vm.String("one")), []string{"one", "all"}) == 1,
 		parent: c.supervisorArg(a, "parent", a.at(3)),
 	}
 	if s.parent != 0 {
-		if s.depth = c.supervisors[s.parent-1].depth + 1; s.depth >= maxSupervisorDepth {
+		if s.depth = c.supervisors.of(s.parent).depth + 1; s.depth >= maxSupervisorDepth {
 			a.fail(codeLimit, "supervisors nest at most %d deep", maxSupervisorDepth)
 		}
 	}
 	if a.err != nil {
 		return vm.None, a.err
 	}
-	if err := c.m.Alloc(s.bytes()); err != nil {
+	handle, err := c.addSupervisor(s)
+	if err != nil {
 		return vm.None, err
 	}
-	c.supervisors = append(c.supervisors, s)
-	return vm.Int(int64(len(c.supervisors))), c.m.Charge(fuelMessage)
+	return vm.Int(int64(handle)), c.m.Charge(fuelMessage)
 }
 
 func hostAtExit(c *Cell, a *arguments) (vm.Value, error) {

@@ -66,7 +66,7 @@ func TestRunawaysEndAsTheSameFault(t *testing.T) {
 		"spawn loop":    {idle + "def main(args):\n    while True:\n        spawn(idle)", "out of memory"},
 		"fork bomb":     {"def main(args):\n    spawn(main, 0)\n    spawn(main, 0)\n    recv()", "out of memory"},
 		"booking loop":  {"def main(args):\n    while True:\n        book('quantum', 1, wait=False)", "out of memory"},
-		"supervisors":   {"def main(args):\n    while True:\n        supervisor()", "out of memory"},
+		"supervisors":   {"def main(args):\n    while True:\n        supervisor(1)\n        supervisor(2)", "out of memory"},
 		"huge reply":    {"def main(args):\n    reply(1, bytes('x' * 4200000))", "cannot leave"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -41,12 +41,12 @@ func (c *Cell) notify(fault *journalpb.FaultNotice, lost []*reservation) (told i
 	value := c.m.Struct(faultShape, vm.Int(int64(fault.Fault)), c.m.Tuple(devices...), c.m.Tuple(handles...))
 	inside, losers := c.subtrees(handlers...), c.losers(lost)
 	for p := range c.processes.all {
-		if !inside[p.supervisor] || c.rules.SparesBystanders() && told >= overseers && !losers[p.pid] && c.hasNotice(p, fault.Fault) {
+		if !inside(p.supervisor) || c.rules.SparesBystanders() && told >= overseers && !losers[p.pid] && c.hasNotice(p, fault.Fault) {
 			continue
 		}
 		handler := p.supervisor
-		for handler != 0 && inside[c.supervisors[handler-1].parent] {
-			handler = c.supervisors[handler-1].parent
+		for handler != 0 && inside(c.supervisors.of(handler).parent) {
+			handler = c.supervisors.of(handler).parent
 		}
 		c.logEscalation(&reprisev1.Escalation{
 			Process: p.pid, Fault: fault.Fault, Action: reprisev1.Action_ACTION_NOTIFY, Reason: fault.Reason, Supervisor: uint64(handler),

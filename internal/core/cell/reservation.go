@@ -259,8 +259,9 @@ func (c *Cell) askInstead(r *reservation, claim bool, resume *journalpb.Resume) 
 func (c *Cell) renumber(r *reservation) {
 	c.lastReservation++
 	wasStandIn := len(r.commands) > 0 && c.rules.BorrowsOutcomes()
-	if r.blocking && !r.restOnly() && r.party.size == 0 && !wasStandIn { // the program has not seen the handle yet
-		if p := c.waiter(r.holder, waitBooking, r.handle); p != nil {
+	p := c.waiter(r.holder, waitBooking, r.handle)
+	if seen := wasStandIn || p == nil && c.rules.KeepsSeenHandles(); r.blocking && !r.restOnly() && r.party.size == 0 && !seen {
+		if p != nil {
 			p.awaited = c.lastReservation
 		}
 		r.handle = c.lastReservation

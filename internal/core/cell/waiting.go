@@ -49,7 +49,7 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 		}
 		return
 	}
-	if r.stalled = r.party.size > 0; notice.Paid {
+	if r.stalled = r.party.size > 0; notice.Paid || c.rules.KeepsUnpaidWaits() {
 		for _, member := range c.partyOf(r) {
 			if member == r || notice.HoldTogether {
 				c.keep(member.id)

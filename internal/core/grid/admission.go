@@ -126,6 +126,7 @@ func (g *Grid) launch(j *job, s *journalpb.Submit, admitted bool) {
 		j.loss = s.Loss
 	}
 	start.Heir = g.inherit(j)
+	g.bequeath(j, s.Inherits...)
 	g.drawFreed(j)
 	g.start(j, start, g.sharedProgram(start, seenBefore))
 	g.easeIn(j)

@@ -334,19 +334,20 @@ func TestAFlappingDevicesFaultsAreForgottenSoon(t *testing.T) {
 }
 
 func TestAProjectListsOnlySoManyRefunds(t *testing.T) {
+	const jobs = 22_000
 	d := newDriver()
 	d.apply(agentStart(agentSource(1, 0), "p", 1), control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Quota{
 		Quota: &journalpb.Quota{Project: "ada", Allowance: int64(hour)},
 	}}))
-	for job := 1; job <= 20_000; job++ {
+	for job := 1; job <= jobs; job++ {
 		if d.apply(submit("ada", "", program, nil), requests(cellOf(job, 0), book(1, "p/0", ms)), fails(cellOf(job, 0), "a bug")); job%1000 == 0 {
 			d.seal(minute)
 		}
 	}
 	var saved journalpb.GridState
 	d.seal(hour)
-	if must(t, proto.Unmarshal(d.Save(), &saved)); len(saved.Faults) != 16_384 || saved.Projects[0].Refunded != int64(16_384*ms) {
-		t.Errorf("%d faults are kept, for refunds of %d", len(saved.Faults), saved.Projects[0].Refunded)
+	if must(t, proto.Unmarshal(d.Save(), &saved)); len(saved.Faults) != 16_384 || saved.Projects[0].Refunded != int64(jobs*ms) || len(saved.Projects[0].Refunds) != 16_384+4096 {
+		t.Errorf("%d faults are kept, for %d refunds of %d", len(saved.Faults), len(saved.Projects[0].Refunds), saved.Projects[0].Refunded)
 	}
 }
 

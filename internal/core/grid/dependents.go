@@ -70,13 +70,29 @@ func (g *Grid) follow(p *plan) *refusal {
 		}
 	}
 	arrays := slices.DeleteFunc(found[1:], func(earlier *plan) bool { return earlier.spec().Array == nil })
-	if at := slices.IndexFunc(arrays, func(array *plan) bool { return array.Followers >= maxFollowers }); at >= 0 {
+	if at := slices.IndexFunc(arrays, func(array *plan) bool { return g.followers(array) >= maxFollowers }); at >= 0 {
 		return refuse(reprisev1.Reason_REASON_LIMIT, "%d jobs wait for one array already, which is the limit; submit this one once that has ended", maxFollowers)
 	}
 	for _, array := range arrays {
 		array.Followers++
 	}
 	return nil
+}
+
+// followers counts the plans that wait for an array, also through others.
+func (g *Grid) followers(array *plan) int {
+	if !g.Rules().CountsLiveFollowers() {
+		return int(array.Followers)
+	}
+	found, seen := []*plan{array}, map[*plan]bool{}
+	for i := 0; i < len(found); i++ {
+		for _, p := range g.plans.dependents[found[i].job.id] {
+			if !seen[p] {
+				found, seen[p] = append(found, p), true
+			}
+		}
+	}
+	return len(seen)
 }
 
 // firstFailed returns the place of a job whose failure keeps a plan from starting, or -1.
@@ -109,6 +125,8 @@ func (g *Grid) passOn(j *job) {
 	}
 	if p, open := g.plans.all.Get(model.JobID(j.info.Parent)); open {
 		g.endMember(p, j)
+	} else if j.info.Parent != 0 {
+		g.endLateMember(j)
 	}
 }
 

@@ -102,7 +102,21 @@ func (m *mixer) watch(outcome *grid.Outcome) {
 			m.turns = append(m.turns, turn)
 		}
 	}
-	m.answers = slices.Concat(acceptOffers(outcome), receiptsOf(outcome))
+	m.answers = slices.Concat(acceptOffers(outcome), receiptsOf(outcome), abortsOf(outcome))
+}
+
+// abortsOf returns the requests that hand back an epoch's aborts.
+func abortsOf(outcome *grid.Outcome) (answers []model.Input) {
+	for _, in := range outcome.Decisions {
+		var all journalpb.Decisions
+		_ = proto.Unmarshal(in.Body, &all) // the grid has just encoded it
+		for _, decision := range all.Decisions {
+			if abort := decision.GetFault().GetAbort(); abort != nil {
+				answers = append(answers, requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Abort{Abort: abort}}))
+			}
+		}
+	}
+	return answers
 }
 
 func (m *mixer) open() []uint64 {
@@ -170,7 +184,7 @@ func (m *mixer) submission() model.Input {
 	if s.RequestId, s.Plan.AwaitsFiles = fmt.Sprint("r", m.IntN(200)), spec.Hosting != nil; spec.After == nil && spec.Array == nil && spec.Schedule == nil {
 		s.Plan = nil
 	} else if spec.After != nil && earlier.EndEpoch != 0 {
-		s.Plan.Given[0] = study.GivenBy(earlier)
+		s.Plan.Given[0], s.Inherits = study.GivenBy(earlier), earlier.Faults
 	} else if spec.Schedule != nil {
 		s.Plan.Times.Hours, s.Plan.Times.Days, s.Plan.Times.Months = 1, 1<<1, 1<<1 // Only the first hour has times, so that a leap is quick.
 	}

@@ -13,6 +13,9 @@ import (
 func (g *Grid) escalate(id uint64, p *part, e *journalpb.Escalate) {
 	j, reason, text := p.job, cmp.Or(e.Reason, reprisev1.Reason_REASON_PROGRAM_ERROR), shorten(e.Error, maxDetail)
 	first := g.noteFailure(j, text)
+	if first && j.policy == reprisev1.OnFault_ON_FAULT_ABORT_OWNER && g.Rules().AbortsPlans() {
+		defer g.abortPlans(j, id, g.lastJob) // Whether or not the fault is raised, and after that.
+	}
 	if _, raised := g.faults.Get(id); raised || id == g.omitted {
 		return
 	}

@@ -26,6 +26,8 @@ type hit struct {
 	through model.JobID
 	// own says that the fault arose in this job.
 	own bool
+	// aborts says that the fault has reached its whole group.
+	aborts bool
 }
 
 // shorten cuts text to a limit without splitting a character.
@@ -209,7 +211,7 @@ func (g *Grid) notify(f *fault, h *hit) {
 		if wholeJob || holds[i] {
 			*notice = journalpb.FaultNotice{
 				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
-				Devices: named, Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob, Lost: g.refundFor(f, h, p, receipts[i]),
+				Devices: named, Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob, Lost: g.refundFor(f, h, p, receipts[i]), Abort: g.abortFor(f, h),
 			}
 			g.send(p, g.encode(faultField, notice), h.action == reprisev1.Action_ACTION_TERMINATE)
 		}

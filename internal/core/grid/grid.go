@@ -323,6 +323,8 @@ func (g *Grid) executeRequests(in *input) {
 			g.giveUpSet(p, kind.Forfeit, true)
 		case *journalpb.Request_Escalate:
 			g.escalate(in.ordinal, p, kind.Escalate)
+		case *journalpb.Request_Abort:
+			g.abortPlans(p.job, kind.Abort.Fault, model.JobID(kind.Abort.LastJob))
 		case *journalpb.Request_Idle:
 			g.idle(p, kind.Idle)
 		case *journalpb.Request_Used:

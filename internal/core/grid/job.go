@@ -382,14 +382,18 @@ func (g *Grid) forgetJob(j *job) {
 }
 
 func (g *Grid) forgetJobs() {
-	for len(g.ended) > 0 {
-		j := g.ended[0]
+	for kept := 0; kept < len(g.ended); {
+		j := g.ended[kept]
 		age := g.now() - model.Time(j.info.EndedAt.AsTime().UnixNano())
 		burst := g.endedBytes > burstEndedBytes && g.Rules().CountsBytes()
 		if age < minRetention && !burst || age < retention && g.endedBytes <= maxEndedBytes {
 			break
+		} else if g.countsMembers(j) {
+			kept++
+			continue
 		}
 		g.forgetJob(j)
+		copy(g.ended[1:], g.ended[:kept])
 		g.ended[0] = nil
 		g.ended = g.ended[1:]
 	}

@@ -56,8 +56,9 @@ const (
 	burstEndedBytes = 32 << 20
 	// Past manyFaults, one is kept only for minRetention once its scope can grow no more.
 	manyFaults = 1024
-	// maxRefunds bounds a project's list. What the oldest job was refunded then becomes like any other room in the quota.
-	maxRefunds      = 16_384
+	// A project lists the refunds of maxRefunds jobs, and gathers older ones in refundPools.
+	maxRefunds, refundPools = 16_384, 4096
+
 	maxProgramBytes = 32 << 20
 	sweepInterval   = model.Time(time.Minute)
 )

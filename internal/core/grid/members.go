@@ -60,7 +60,10 @@ func (g *Grid) Starters() (owners []string) {
 
 // startPlanned comes after an epoch's submissions. Owners take turns, and each one's oldest plan goes first.
 func (g *Grid) startPlanned() {
-	if g.plans.ready.Len() == 0 {
+	if g.plans.prescribed != nil {
+		g.startPrescribed()
+		return
+	} else if g.plans.ready.Len() == 0 {
 		return
 	}
 	var owners [][]*plan
@@ -107,6 +110,11 @@ func (g *Grid) startNext(p *plan) int {
 	}
 	g.out.startBytes += size
 	p.Paced = int64(max(model.Time(p.Paced), g.now()-paceBurst) + max(model.Time(parts)*partPace, model.Time(size)*bytePace))
+	g.startFrom(p, id, s)
+	return size
+}
+
+func (g *Grid) startFrom(p *plan, id model.JobID, s *journalpb.Submit) {
 	if j := p.job; id == j.id {
 		g.dropPlan(p)
 		j.made = g.Epoch() // A save that is under way has it as it was, without parts.
@@ -116,7 +124,6 @@ func (g *Grid) startNext(p *plan) int {
 	} else {
 		g.startMember(p, id, s)
 	}
-	return size
 }
 
 // submissionOf has the tags and the sharing that the plan has now.
@@ -190,12 +197,33 @@ func (g *Grid) endMember(p *plan, j *job) {
 		if tally.Succeeded++; array != nil {
 			g.gather(p, j)
 		}
-	case endsByFault(j.verdict) && j.id <= p.job.id+size*model.JobID(array.GetRetries()):
+	case endsByFault(j.verdict) && j.id <= p.job.id+size*model.JobID(array.GetRetries()) && (!p.Closed || !g.Rules().AbortsPlans()):
 		p.Again = append(p.Again, uint64(j.id+size))
 	default:
 		tally.Failed++
 	}
 	g.review(p)
+}
+
+// countsMembers reports whether an ended job is a schedule whose last members have yet to end.
+func (g *Grid) countsMembers(j *job) bool {
+	return j != nil && j.info.Members.GetRunning() > 0 && g.Rules().CountsLateMembers()
+}
+
+func (g *Grid) endLateMember(j *job) {
+	schedule := g.job(model.JobID(j.info.Parent))
+	if !g.countsMembers(schedule) {
+		return
+	}
+	g.preserveJob(schedule)
+	g.touchJob(schedule)
+	tally := proto.CloneOf(schedule.info.Members)
+	if tally.Running--; j.verdict == reprisev1.JobState_JOB_STATE_SUCCEEDED {
+		tally.Succeeded++
+	} else {
+		tally.Failed++
+	}
+	schedule.info.Members = tally
 }
 
 func (g *Grid) gather(p *plan, j *job) {

@@ -39,6 +39,8 @@ type plans struct {
 	started map[string][]uint64
 	// wake is no later than the next time of any schedule.
 	wake int64
+	// prescribed is nil, but in a trial.
+	prescribed map[model.Epoch][]PlannedStart
 }
 
 // These are part of the semantics.
@@ -101,6 +103,7 @@ func (g *Grid) openPlan(j *job, s *journalpb.Submit) {
 			g.bequeath(j, earlier.info.Faults...)
 		}
 	}
+	g.bequeath(j, s.Inherits...)
 	g.review(p)
 }
 
@@ -244,9 +247,12 @@ func (g *Grid) losePlans() {
 func (g *Grid) endClosed(p *plan) {
 	const text = "a recovery or restore gave up the end of the journal, in which it may have started jobs that no log shows; " +
 		"if their work may be repeated, submit it again, or for an array, use `reprise retry`"
-	if p.job.info.State == reprisev1.JobState_JOB_STATE_CANCELLING {
+	switch info := p.job.info; {
+	case p.job.stopped:
+		g.endPlan(p, reprisev1.JobState_JOB_STATE_TERMINATED, &refusal{info.Reason, info.Error})
+	case info.State == reprisev1.JobState_JOB_STATE_CANCELLING:
 		g.endPlan(p, reprisev1.JobState_JOB_STATE_CANCELLED, &refusal{reason: reprisev1.Reason_REASON_CANCELLED})
-	} else {
+	default:
 		g.endPlan(p, reprisev1.JobState_JOB_STATE_TERMINATED, &refusal{reprisev1.Reason_REASON_OUTCOME_UNKNOWN, text})
 	}
 }

@@ -101,3 +101,81 @@ func TestABookingInPlaceOfALostWindowMeetsItsNeeds(t *testing.T) {
 		p.want("the device", decisionsOf(t, p.seal(10 * ms).Decisions[0])[0].GetGranted().GetDevice(), want)
 	}
 }
+
+const stateTerminated = reprisev1.JobState_JOB_STATE_TERMINATED
+
+// groupOfPlans has job 2 hold a window under abort_owner. Of its group, 3 and 4 wait, 6 is a schedule, and 7 an array whose member 8 runs.
+func groupOfPlans(t *testing.T) *planner {
+	p := newPlanner(t)
+	p.step(agentStart(agentSource(1, 0), "p", 1),
+		submit("ada", "", program, nil), submit("ada", "", program, &reprisev1.JobSpec{Group: "g", OnFault: reprisev1.OnFault_ON_FAULT_ABORT_OWNER}),
+		planned("ada", &reprisev1.JobSpec{Group: "g", After: []uint64{1}}), planned("ada", &reprisev1.JobSpec{Group: "g", After: []uint64{3}, AfterAny: true}),
+		planned("ada", &reprisev1.JobSpec{After: []uint64{1}}), planned("ada", &reprisev1.JobSpec{Group: "g", Schedule: new(reprisev1.Timetable)}),
+		planned("ada", &reprisev1.JobSpec{Group: "g", Array: &reprisev1.Array{Size: 4, AtOnce: 1, Retries: 1}}))
+	p.step(requests(model.CellOf(2, 0, lanes), book(1, "p/0", 10_000*ms)))
+	return p
+}
+
+func (p *planner) wantAborted(ids ...uint64) {
+	p.t.Helper()
+	for _, id := range ids {
+		p.want("a job of the group", []any{id, p.jobs[id].State, p.jobs[id].Reason, p.jobs[id].Faults}, []any{id, stateTerminated, p.jobs[2].Reason, p.jobs[2].Faults})
+	}
+}
+
+func TestAFailureUnderAbortOwnerEndsTheGroupsArraysAndWaitingJobs(t *testing.T) {
+	p := groupOfPlans(t)
+	p.step(crashes(2))
+	p.step(returns(8, stateTerminated, ""), returns(1, stateSucceeded, "1"))
+	p.wantAborted(3, 4, 7, 8)
+	p.want("started, and the schedule", []any{p.started(), p.jobs[6].State}, []any{[]int{1, 2, 5, 8}, stateRunning})
+}
+
+// Member 9 starts, and array 16 is submitted, before the cells' word comes back.
+func TestADevicesFaultUnderAbortOwnerEndsThemToo(t *testing.T) {
+	p := groupOfPlans(t)
+	p.apply(devicesDown(agentSource(1, 0), "p/0"))
+	answers := abortsOf(p.seal(10 * ms))
+	p.step(returns(8, stateSucceeded, "1"), planned("ada", &reprisev1.JobSpec{Group: "g", Array: &reprisev1.Array{Size: 1}}))
+	p.step(append(answers, returns(2, stateTerminated, ""))...)
+	p.step(returns(9, stateTerminated, ""))
+	p.wantAborted(3, 4, 7, 9)
+	p.want("the later array", []any{p.jobs[16].State, p.jobs[17].State}, []any{stateRunning, stateRunning})
+}
+
+func TestCancelledDependentsLeaveRoomForOthers(t *testing.T) {
+	p := newPlanner(t)
+	p.step(planned("ada", &reprisev1.JobSpec{Array: &reprisev1.Array{Size: 1}}))
+	for id := uint64(3); id <= 67; id++ { // Half of them wait through the one before.
+		p.apply(planned("ada", &reprisev1.JobSpec{After: []uint64{[]uint64{id - 1, 1}[id%2]}}))
+	}
+	p.step(cancels(3), planned("ada", &reprisev1.JobSpec{After: []uint64{1}}), planned("ada", &reprisev1.JobSpec{After: []uint64{68}}),
+		planned("ada", &reprisev1.JobSpec{After: []uint64{69}}))
+	p.want("states", []any{p.jobs[67].State, p.jobs[68].State, p.jobs[69].State, p.jobs[70].State}, []any{stateRefused, stateRunning, stateRunning, stateRefused})
+}
+
+func TestASubmissionInheritsTheFaultsOfSourcesThatAreForgotten(t *testing.T) {
+	p := newPlanner(t)
+	p.step(submit("ada", "", program, nil))
+	for _, in := range []model.Input{planned("ada", &reprisev1.JobSpec{After: []uint64{1}}), submit("ada", "", program, nil)} {
+		var c journalpb.Control
+		must(t, proto.Unmarshal(in.Body, &c))
+		c.GetSubmit().Inherits = []uint64{1}
+		p.apply(control(journalSource, &c))
+		outcome := p.seal(10 * ms)
+		p.want("its faults, and the heirs for the catalog", []any{outcome.Jobs[0].Faults, len(outcome.LateHeirs)}, []any{[]int{1}, 1})
+	}
+}
+
+func TestACancelledScheduleCountsItsLastMember(t *testing.T) {
+	p := newPlanner(t)
+	p.step(planned("ada", &reprisev1.JobSpec{Schedule: new(reprisev1.Timetable)}), submit("ada", "", program, nil))
+	p.after(1000 * ms)
+	p.step(cancels(1), returns(2, stateSucceeded, "1"))
+	p.after(3_600_000 * ms)
+	known := func(id uint64) int { return len(p.Query(&journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}).Jobs) }
+	p.want("the grid holds the schedule, and a later job", []int{known(1), known(2)}, []int{1, 0})
+	p.step(returns(3, stateSucceeded, "1"))
+	p.step()
+	p.want("running, succeeded and held", []any{p.jobs[1].Members.Running, p.jobs[1].Members.Succeeded, known(1)}, []int{0, 1, 0})
+}

@@ -36,11 +36,32 @@ func (g *Grid) refundInName(fault uint64, j *job, paid payment, lost model.Time)
 	refund := project.Refunds[i]
 	project.Refunded, refund.Amount = project.Refunded+amount, refund.Amount+amount
 	refund.Faults = withFault(refund.Faults, fault)
-	if len(project.Refunds) > maxRefunds && g.Rules().CountsBytes() {
+	if g.Rules().PoolsOldRefunds() {
+		poolOldestRefund(project)
+	} else if len(project.Refunds) > maxRefunds && g.Rules().CountsBytes() {
 		project.Refunded -= project.Refunds[0].Amount
 		project.Refunds = project.Refunds[1:]
 	}
 	return amount
+}
+
+// poolOldestRefund keeps a project's list short. A pool belongs to no job, so it comes first. The grid may forget its faults.
+func poolOldestRefund(project *journalpb.GridProject) {
+	pools, _ := refundIndex(project, 1)
+	if len(project.Refunds)-pools <= maxRefunds {
+		return
+	}
+	oldest := project.Refunds[pools]
+	if pools < refundPools {
+		oldest.Job = 0
+		return
+	}
+	pool := project.Refunds[oldest.Job%refundPools]
+	pool.Amount += oldest.Amount
+	for _, fault := range oldest.Faults {
+		pool.Faults = withFault(pool.Faults, fault)
+	}
+	project.Refunds = slices.Delete(project.Refunds, pools, pools+1)
 }
 
 // othersRefunds returns how much of a project's room a job that takes no freed time must leave alone.
@@ -60,7 +81,11 @@ func (g *Grid) drawRefunds(project *journalpb.GridProject, r *reservation) {
 		amount := min(refund.Amount, most)
 		due, refund.Amount, project.Refunded = due-amount, refund.Amount-amount, project.Refunded-amount
 		for _, fault := range refund.Faults {
-			g.widenScope(fault, j, r.device, true)
+			if refund.Job == 0 {
+				g.bequeath(j, fault)
+			} else {
+				g.widenScope(fault, j, r.device, true)
+			}
 		}
 		if refund.Amount <= 0 {
 			project.Refunds = slices.Delete(project.Refunds, i, i+1)

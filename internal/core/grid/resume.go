@@ -97,6 +97,9 @@ func (g *Grid) searchAround(r, old *reservation, book *journalpb.Book) reprisev1
 		}
 		book.At, book.Duration = int64(wanted.Start), int64(wanted.Length())
 		allowed, rest = allowed && wanted.Within(rest) == wanted, wanted
+		if allowed && old.kind != turn && g.Rules().ResumesInKind() {
+			r.kind = old.kind
+		}
 	} else {
 		if g.owedToQueue(r, book, d) > 0 {
 			length = min(length, old.Length())

@@ -228,7 +228,8 @@ func (g *Grid) forgetFaults() {
 		if project.Refunded > 0 {
 			g.turnPeriod(project)
 		}
-		for _, refund := range project.Refunds {
+		pools, _ := refundIndex(project, 1)
+		for _, refund := range project.Refunds[pools:] {
 			for _, id := range refund.Faults {
 				g.keepFault(id, g.now())
 			}

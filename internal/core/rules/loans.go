@@ -18,3 +18,6 @@ func (s Set) LendsWithinNeeds() bool { return s.Version() >= 5 }
 // StartsPartsTogether says that each part's last instalment is empty, and comes once all parts have their loans. Before, a part
 // ran as soon as it had its own, and its messages to the others found no process.
 func (s Set) StartsPartsTogether() bool { return s.Version() >= 5 }
+
+// KeepsSeenHandles says that a reservation keeps its handle once book has returned. Before, a stand-in without a command lost it at its second request.
+func (s Set) KeepsSeenHandles() bool { return s.Version() >= 5 }

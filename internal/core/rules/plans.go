@@ -6,3 +6,12 @@ func (s Set) TrustsPlans() bool { return s.Version() >= 5 }
 
 // SchedulesByTrueTime says that no schedule's time comes while seals are doubted, and that times which the clocks' jump merges are logged as missed.
 func (s Set) SchedulesByTrueTime() bool { return s.Version() >= 5 }
+
+// AbortsPlans says that abort_owner ends a group's arrays and waiting jobs too, and that an array which starts no more counts every failed try as final.
+func (s Set) AbortsPlans() bool { return s.Version() >= 5 }
+
+// CountsLiveFollowers says that only the jobs that still wait for an array count against its limit. Before, cancelled ones did for good.
+func (s Set) CountsLiveFollowers() bool { return s.Version() >= 5 }
+
+// CountsLateMembers says that a schedule which has ended is kept, and its counts follow, until its last members have ended too.
+func (s Set) CountsLateMembers() bool { return s.Version() >= 5 }

@@ -12,3 +12,10 @@ func (s Set) MovesWithNotice() bool { return s.Version() >= 4 }
 
 // ResumesWithinNeeds says that a booking takes the place of a lost window only on a device that meets its needs.
 func (s Set) ResumesWithinNeeds() bool { return s.Version() >= 5 }
+
+// KeepsUnpaidWaits says that a cell asks to keep every window that waits for its device. Before, one that no quota had paid for counted as use.
+func (s Set) KeepsUnpaidWaits() bool { return s.Version() >= 5 }
+
+// ResumesInKind says that what is left of a booked window stays one of its kind, though it is asked for at a stated time.
+// Before, it counted against its owner's stated hours, and so a long one was refused.
+func (s Set) ResumesInKind() bool { return s.Version() >= 5 }

@@ -990,7 +990,9 @@ type Submit struct {
 	// The grid sets this to the author of its input. Since semantics 4.
 	Author *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
 	// Set for an array, a schedule, or a job that waits for others. Since semantics 4.
-	Plan          *Plan `protobuf:"bytes,140,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan *Plan `protobuf:"bytes,140,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The faults that reached the ended jobs whose results it takes. It becomes their heir. Since semantics 5.
+	Inherits      []uint64 `protobuf:"varint,141,rep,packed,name=inherits,proto3" json:"inherits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1093,13 @@ func (x *Submit) GetAuthor() *reprisev1.Author {
 func (x *Submit) GetPlan() *Plan {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *Submit) GetInherits() []uint64 {
+	if x != nil {
+		return x.Inherits
 	}
 	return nil
 }
@@ -2882,7 +2891,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\aProgram\x12\x1a\n" +
 	"\bfilename\x18\x01 \x01(\tR\bfilename\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1a\n" +
-	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\xfa\x02\n" +
+	"\bbytecode\x18\x03 \x01(\fR\bbytecode\"\x97\x03\n" +
 	"\x06Submit\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
@@ -2894,7 +2903,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04loan\x18\a \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12\x12\n" +
 	"\x04loss\x18< \x01(\x04R\x04loss\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06author\x12-\n" +
-	"\x04plan\x18\x8c\x01 \x01(\v2\x18.reprise.journal.v1.PlanR\x04plan\"\x82\x04\n" +
+	"\x04plan\x18\x8c\x01 \x01(\v2\x18.reprise.journal.v1.PlanR\x04plan\x12\x1b\n" +
+	"\binherits\x18\x8d\x01 \x03(\x04R\binherits\"\x82\x04\n" +
 	"\x04Loan\x12<\n" +
 	"\boutcomes\x18\x01 \x03(\v2 .reprise.journal.v1.Loan.OutcomeR\boutcomes\x12\x1a\n" +
 	"\bsettings\x18\x02 \x03(\tR\bsettings\x12 \n" +

@@ -92,6 +92,7 @@ type Request struct {
 	//	*Request_Dodge
 	//	*Request_Reopen
 	//	*Request_Used
+	//	*Request_Abort
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -323,6 +324,15 @@ func (x *Request) GetUsed() *Used {
 	return nil
 }
 
+func (x *Request) GetAbort() *Abort {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Abort); ok {
+			return x.Abort
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -428,6 +438,11 @@ type Request_Used struct {
 	Used *Used `protobuf:"bytes,44,opt,name=used,proto3,oneof"`
 }
 
+type Request_Abort struct {
+	// Since semantics 5.
+	Abort *Abort `protobuf:"bytes,45,opt,name=abort,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -470,6 +485,62 @@ func (*Request_Reopen) isRequest_Kind() {}
 
 func (*Request_Used) isRequest_Kind() {}
 
+func (*Request_Abort) isRequest_Kind() {}
+
+// Ends the arrays and waiting jobs of the sender's group, which a fault has reached under abort_owner.
+type Abort struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fault uint64                 `protobuf:"varint,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	// The highest job id that had been given out by then.
+	LastJob       uint64 `protobuf:"varint,2,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abort) Reset() {
+	*x = Abort{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abort) ProtoMessage() {}
+
+func (x *Abort) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abort.ProtoReflect.Descriptor instead.
+func (*Abort) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Abort) GetFault() uint64 {
+	if x != nil {
+		return x.Fault
+	}
+	return 0
+}
+
+func (x *Abort) GetLastJob() uint64 {
+	if x != nil {
+		return x.LastJob
+	}
+	return 0
+}
+
 // The cell has had its first result from a device under these settings.
 type Used struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -484,7 +555,7 @@ type Used struct {
 
 func (x *Used) Reset() {
 	*x = Used{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +567,7 @@ func (x *Used) String() string {
 func (*Used) ProtoMessage() {}
 
 func (x *Used) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +580,7 @@ func (x *Used) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Used.ProtoReflect.Descriptor instead.
 func (*Used) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Used) GetDevice() string {
@@ -545,7 +616,7 @@ type Dodge struct {
 
 func (x *Dodge) Reset() {
 	*x = Dodge{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +628,7 @@ func (x *Dodge) String() string {
 func (*Dodge) ProtoMessage() {}
 
 func (x *Dodge) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +641,7 @@ func (x *Dodge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dodge.ProtoReflect.Descriptor instead.
 func (*Dodge) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Dodge) GetIds() []uint64 {
@@ -602,7 +673,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +685,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +698,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lost) GetFault() uint64 {
@@ -669,7 +740,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +752,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +765,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Receipt) GetId() uint64 {
@@ -725,7 +796,7 @@ type Starved struct {
 
 func (x *Starved) Reset() {
 	*x = Starved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +808,7 @@ func (x *Starved) String() string {
 func (*Starved) ProtoMessage() {}
 
 func (x *Starved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +821,7 @@ func (x *Starved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starved.ProtoReflect.Descriptor instead.
 func (*Starved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Starved) GetDevice() string {
@@ -788,7 +859,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +871,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +884,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Paused) GetDevice() string {
@@ -856,7 +927,7 @@ type PauseEnded struct {
 
 func (x *PauseEnded) Reset() {
 	*x = PauseEnded{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +939,7 @@ func (x *PauseEnded) String() string {
 func (*PauseEnded) ProtoMessage() {}
 
 func (x *PauseEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +952,7 @@ func (x *PauseEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseEnded.ProtoReflect.Descriptor instead.
 func (*PauseEnded) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PauseEnded) GetId() uint64 {
@@ -908,7 +979,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +991,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1004,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -979,7 +1050,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1062,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1075,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Book) GetId() uint64 {
@@ -1133,7 +1204,7 @@ type Queued struct {
 
 func (x *Queued) Reset() {
 	*x = Queued{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1216,7 @@ func (x *Queued) String() string {
 func (*Queued) ProtoMessage() {}
 
 func (x *Queued) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1229,7 @@ func (x *Queued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Queued.ProtoReflect.Descriptor instead.
 func (*Queued) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Queued) GetPriority() int32 {
@@ -1203,7 +1274,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1286,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1299,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -1265,7 +1336,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1348,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1361,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -1326,7 +1397,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1409,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1422,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -1386,7 +1457,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1469,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1482,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -1441,7 +1512,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1524,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1537,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -1500,7 +1571,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1583,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1596,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -1569,7 +1640,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1652,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1665,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -1954,7 +2025,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2037,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2050,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Succession) GetProvider() string {
@@ -2008,7 +2079,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2091,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2104,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -2077,7 +2148,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2160,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2173,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Start) GetOwner() string {
@@ -2206,7 +2277,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2289,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2302,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -2260,7 +2331,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2343,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2356,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetName() string {
@@ -2332,7 +2403,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2415,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2428,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -2421,7 +2492,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2504,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2517,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -2486,7 +2557,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2569,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2582,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -2552,7 +2623,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2635,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2648,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -2612,7 +2683,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2695,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2708,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -2695,14 +2766,16 @@ type FaultNotice struct {
 	// Those of the revoked reservations that come back with their device, in the same order.
 	Kept []uint64 `protobuf:"varint,7,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	// Set if a quota may have paid. The cell hands it back, with the ids of the revoked reservations. Since semantics 3.
-	Lost          *Lost `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost *Lost `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Set if the job's group may have plans to end. The cell hands it back. Since semantics 5.
+	Abort         *Abort `protobuf:"bytes,9,opt,name=abort,proto3" json:"abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2787,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2800,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2786,6 +2859,13 @@ func (x *FaultNotice) GetLost() *Lost {
 	return nil
 }
 
+func (x *FaultNotice) GetAbort() *Abort {
+	if x != nil {
+		return x.Abort
+	}
+	return nil
+}
+
 // A window, as its device's agent sees it.
 type Window struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2807,7 +2887,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2899,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2912,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -2922,7 +3002,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3014,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3027,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -3012,7 +3092,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xf3\a\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xa6\b\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -3038,8 +3118,12 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"pauseEnded\x121\n" +
 	"\x05dodge\x18* \x01(\v2\x19.reprise.journal.v1.DodgeH\x00R\x05dodge\x12\x18\n" +
 	"\x06reopen\x18+ \x01(\tH\x00R\x06reopen\x12.\n" +
-	"\x04used\x18, \x01(\v2\x18.reprise.journal.v1.UsedH\x00R\x04usedB\x06\n" +
-	"\x04kind\"T\n" +
+	"\x04used\x18, \x01(\v2\x18.reprise.journal.v1.UsedH\x00R\x04used\x121\n" +
+	"\x05abort\x18- \x01(\v2\x19.reprise.journal.v1.AbortH\x00R\x05abortB\x06\n" +
+	"\x04kind\"8\n" +
+	"\x05Abort\x12\x14\n" +
+	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x19\n" +
+	"\blast_job\x18\x02 \x01(\x04R\alastJob\"T\n" +
 	"\x04Used\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\tR\bsettings\x12\x18\n" +
@@ -3201,7 +3285,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05fault\x18\x03 \x01(\x04R\x05fault\x12\x1b\n" +
 	"\talso_down\x18\x04 \x03(\tR\balsoDown\x12\x12\n" +
 	"\x04paid\x18\x05 \x01(\bR\x04paid\x12#\n" +
-	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\"\x8e\x02\n" +
+	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\"\xbf\x02\n" +
 	"\vFaultNotice\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12*\n" +
@@ -3210,7 +3294,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x03(\x04R\arevoked\x12\x1b\n" +
 	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\x12\x12\n" +
 	"\x04kept\x18\a \x03(\x04R\x04kept\x12,\n" +
-	"\x04lost\x18\b \x01(\v2\x18.reprise.journal.v1.LostR\x04lost\"\xc8\x01\n" +
+	"\x04lost\x18\b \x01(\v2\x18.reprise.journal.v1.LostR\x04lost\x12/\n" +
+	"\x05abort\x18\t \x01(\v2\x19.reprise.journal.v1.AbortR\x05abort\"\xc8\x01\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3244,107 +3329,110 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
-	(*Used)(nil),              // 2: reprise.journal.v1.Used
-	(*Dodge)(nil),             // 3: reprise.journal.v1.Dodge
-	(*Lost)(nil),              // 4: reprise.journal.v1.Lost
-	(*Receipt)(nil),           // 5: reprise.journal.v1.Receipt
-	(*Starved)(nil),           // 6: reprise.journal.v1.Starved
-	(*Paused)(nil),            // 7: reprise.journal.v1.Paused
-	(*PauseEnded)(nil),        // 8: reprise.journal.v1.PauseEnded
-	(*Together)(nil),          // 9: reprise.journal.v1.Together
-	(*Book)(nil),              // 10: reprise.journal.v1.Book
-	(*Queued)(nil),            // 11: reprise.journal.v1.Queued
-	(*Resume)(nil),            // 12: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 13: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 14: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 15: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 16: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 17: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 18: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 19: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 20: reprise.journal.v1.Slow
-	(*Start)(nil),             // 21: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 22: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 23: reprise.journal.v1.Link
-	(*Granted)(nil),           // 24: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 25: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 26: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 27: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 28: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 29: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 30: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 31: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 32: reprise.v1.Domain
-	(*reprisev1.Needs)(nil),   // 33: reprise.v1.Needs
-	(reprisev1.Reason)(0),     // 34: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 35: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 36: reprise.v1.Payload
-	(*reprisev1.Author)(nil),  // 37: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 38: reprise.v1.JobSpec
-	(*Program)(nil),           // 39: reprise.journal.v1.Program
-	(*Loan)(nil),              // 40: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 41: reprise.v1.Action
+	(*Abort)(nil),             // 2: reprise.journal.v1.Abort
+	(*Used)(nil),              // 3: reprise.journal.v1.Used
+	(*Dodge)(nil),             // 4: reprise.journal.v1.Dodge
+	(*Lost)(nil),              // 5: reprise.journal.v1.Lost
+	(*Receipt)(nil),           // 6: reprise.journal.v1.Receipt
+	(*Starved)(nil),           // 7: reprise.journal.v1.Starved
+	(*Paused)(nil),            // 8: reprise.journal.v1.Paused
+	(*PauseEnded)(nil),        // 9: reprise.journal.v1.PauseEnded
+	(*Together)(nil),          // 10: reprise.journal.v1.Together
+	(*Book)(nil),              // 11: reprise.journal.v1.Book
+	(*Queued)(nil),            // 12: reprise.journal.v1.Queued
+	(*Resume)(nil),            // 13: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 14: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 15: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 16: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 17: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 18: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 19: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 20: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 21: reprise.journal.v1.Slow
+	(*Start)(nil),             // 22: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 23: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 24: reprise.journal.v1.Link
+	(*Granted)(nil),           // 25: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 26: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 27: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 28: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 29: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 30: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 31: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 32: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 33: reprise.v1.Domain
+	(*reprisev1.Needs)(nil),   // 34: reprise.v1.Needs
+	(reprisev1.Reason)(0),     // 35: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 36: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 37: reprise.v1.Payload
+	(*reprisev1.Author)(nil),  // 38: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 39: reprise.v1.JobSpec
+	(*Program)(nil),           // 40: reprise.journal.v1.Program
+	(*Loan)(nil),              // 41: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 42: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	10, // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	10, // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	13, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	13, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	14, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	15, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	16, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	13, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	9,  // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
-	6,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
-	4,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
-	7,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
-	8,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
-	3,  // 14: reprise.journal.v1.Request.dodge:type_name -> reprise.journal.v1.Dodge
-	2,  // 15: reprise.journal.v1.Request.used:type_name -> reprise.journal.v1.Used
-	5,  // 16: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
-	10, // 17: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	32, // 18: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	12, // 19: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	11, // 20: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
-	33, // 21: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
-	34, // 22: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	35, // 23: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	36, // 24: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	18, // 25: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	21, // 26: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	24, // 27: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	27, // 28: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	28, // 29: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	29, // 30: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	35, // 31: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	25, // 32: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	26, // 33: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	19, // 34: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	20, // 35: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	37, // 36: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	38, // 37: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	39, // 38: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	23, // 39: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	22, // 40: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	40, // 41: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	37, // 42: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	32, // 43: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	34, // 44: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	34, // 45: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	41, // 46: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	4,  // 47: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	30, // 48: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	30, // 49: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	11, // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	11, // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	14, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	14, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	15, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	16, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	17, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	14, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	10, // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	7,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
+	5,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
+	8,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
+	9,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
+	4,  // 14: reprise.journal.v1.Request.dodge:type_name -> reprise.journal.v1.Dodge
+	3,  // 15: reprise.journal.v1.Request.used:type_name -> reprise.journal.v1.Used
+	2,  // 16: reprise.journal.v1.Request.abort:type_name -> reprise.journal.v1.Abort
+	6,  // 17: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
+	11, // 18: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	33, // 19: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	13, // 20: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	12, // 21: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
+	34, // 22: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
+	35, // 23: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	36, // 24: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	37, // 25: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	19, // 26: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	22, // 27: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	25, // 28: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	28, // 29: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	29, // 30: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	30, // 31: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	36, // 32: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	26, // 33: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	27, // 34: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	20, // 35: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	21, // 36: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	38, // 37: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	39, // 38: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	40, // 39: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	24, // 40: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	23, // 41: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	41, // 42: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	38, // 43: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	33, // 44: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	35, // 45: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	35, // 46: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	42, // 47: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	5,  // 48: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	2,  // 49: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
+	31, // 50: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	31, // 51: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3375,8 +3463,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Dodge)(nil),
 		(*Request_Reopen)(nil),
 		(*Request_Used)(nil),
+		(*Request_Abort)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[18].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[19].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -3405,7 +3494,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -170,15 +170,6 @@ func (c *comparer) drop(p *pairing, n int) {
 
 var errEnough = errors.New("no more records are wanted")
 
-// comparedKinds returns the kinds that were asked for, or nil for all. A job that borrows its outcomes has other
-// records than the one that paid for them, of windows, commands and settings. Only what its processes got can be compared.
-func comparedKinds(asked []string, jobs [2]*reprisev1.Job) []string {
-	if len(asked) > 0 || jobs[0].GetSpec().GetContinues() == 0 && jobs[1].GetSpec().GetContinues() == 0 {
-		return asked
-	}
-	return []string{"delivery", "telemetry", "rejection", "escalation", "process", "job"}
-}
-
 // sorter returns what is to be compared of a run's next record.
 type sorter func(spot, *reprisev1.Record) []entry
 
@@ -188,6 +179,33 @@ func byThread(kinds []string) sorter {
 			return []entry{{spot: at, thread: t, essence: essence(r)}}
 		}
 		return nil
+	}
+}
+
+// byProcess is for a job that borrows its outcomes, and its partner. They have other records of windows and settings,
+// so only what their processes did is compared. Each command, sent or borrowed, comes just before its outcome.
+func byProcess() sorter {
+	type name struct {
+		cell    model.CellID
+		command uint64
+	}
+	open, rest := map[name]entry{}, byThread([]string{"delivery", "telemetry", "rejection", "escalation", "process", "job"})
+	return func(at spot, r *reprisev1.Record) []entry {
+		issued := func(command, fingerprint uint64) {
+			open[name{at.cell, command}] = entry{spot: at.at(at.Epoch, at.Index), essence: fmt.Append(nil, "command ", fingerprint)}
+		}
+		if sent := r.GetSent(); sent.GetReservation() != 0 {
+			issued(uint64(sent.Tag), sent.Fingerprint)
+		} else if b := r.GetBorrowed(); b != nil {
+			issued(b.Command, model.Checksum([]byte(b.Request.GetJson())))
+		}
+		sorted, ended := rest(at, r), name{at.cell, max(r.GetDelivery().GetCommand(), r.GetRejection().GetCommand())}
+		if command, known := open[ended]; known {
+			delete(open, ended)
+			command.thread = sorted[0].thread
+			return append([]entry{command}, sorted...)
+		}
+		return sorted
 	}
 }
 
@@ -219,10 +237,12 @@ func (s *Session) Diff(ctx context.Context, job, other *reprisev1.Job, request *
 		return nil, err
 	}
 	jobs, c := [2]*reprisev1.Job{job, other}, &comparer{threads: map[thread]*pairing{}}
-	dialogues, plain := dialoguesOf(jobs, request.Kinds), byThread(comparedKinds(request.Kinds, jobs))
+	dialogues, plain := dialoguesOf(jobs, request.Kinds), byThread(request.Kinds)
 	sorters := [2]sorter{plain, plain}
 	if dialogues[0] != nil {
 		sorters = [2]sorter{dialogues[0].sort, dialogues[1].sort}
+	} else if len(request.Kinds) == 0 && job.Spec.GetContinues()|other.Spec.GetContinues() != 0 {
+		sorters = [2]sorter{byProcess(), byProcess()}
 	}
 	exhausted, err := s.compare(ctx, c, jobs, sorters)
 	if err != nil {
@@ -305,10 +325,16 @@ func (s *Session) difference(ctx context.Context, p *pairing) (*reprisev1.Differ
 		d.Detail = firstChange(contents[0], contents[1])
 	case a != nil && b != nil && script.Decode(a) == nil:
 		d.Detail = firstElement(a, b)
+	case isCommand(records[0]) && isCommand(records[1]):
+		d.Detail = "the commands differ; `reprise commands` lists each job's"
 	case events[0].GetText() == events[1].GetText():
 		d.Detail = "the contents differ beyond what is shown"
 	}
 	return d, s.date(ctx, events[:]...)
+}
+
+func isCommand(r *reprisev1.Record) bool {
+	return r.GetSent().GetReservation() != 0 || r.GetBorrowed() != nil
 }
 
 // contents returns the two requests that differ, if the thread is one of Python's requests.

@@ -114,3 +114,15 @@ func TestWhyFollowsACrossingToWhatItCarries(t *testing.T) {
 	answered := p.Jobs[job].StartEpoch + 1
 	p.wantChain(p.why(job, &reprisev1.WhyRequest{Epoch: answered}), "input", "sent: to the grid", "fault: struck p/0")
 }
+
+func TestWhyExplainsTheWordThatADodgedDeviceIsBack(t *testing.T) {
+	p := newPast(t)
+	p.Fail("p/0")
+	job := p.begin("ada", strings.Replace(holding, "10)", "10, queue = True)", 1), new(reprisev1.JobSpec))
+	p.Restore("p/0")
+	p.Run(20)
+	steps := p.why(job, &reprisev1.WhyRequest{What: "any"}).Steps
+	if last := steps[len(steps)-1]; last.Kind != "devices_up" {
+		t.Errorf("the chain ends at %v", last)
+	}
+}

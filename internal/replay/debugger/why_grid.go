@@ -118,14 +118,23 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 		return w.refusal(in, d.Refused)
 	case *journalpb.Decision_Stop:
 		wanted = func(g *gridInput) bool {
-			return g.control.GetCancel() == uint64(job) || g.request.GetEnded() != nil && g.sender() == cellOf(in.job, 0)
+			cancelled := g.control.GetCancel()
+			return cancelled == uint64(job) || cancelled != 0 && cancelled == in.job.Parent || g.request.GetEnded() != nil && g.sender() == cellOf(in.job, 0)
 		}
 	case *journalpb.Decision_LinkDown:
 		return w.linkDown(model.JobID(d.LinkDown), in.Epoch)
-	default: // the job is to finish, or has drained
+	case *journalpb.Decision_Finish, *journalpb.Decision_Drained:
 		wanted = func(g *gridInput) bool {
 			return g.control.GetFinish() == uint64(job) || g.request.GetIdle() != nil && g.sender().Job() == job
 		}
+	case *journalpb.Decision_Back:
+		return w.end(rootInput, in.Epoch, "devices_up", "%s came back, which the part had found to be down", d.Back)
+	case *journalpb.Decision_Shared:
+		return w.end(rootInput, in.Epoch, "shared", "another part was given a window whose results are spread to this one")
+	case *journalpb.Decision_Agent:
+		return w.end(rootInput, in.Epoch, "agent", "%v was given a window of the job", model.NodeID(d.Agent))
+	default:
+		return w.end(rootInput, in.Epoch, "decision", "the grid decided so")
 	}
 	return w.gridInput(in.Epoch, wanted)
 }

@@ -65,8 +65,8 @@ func TestALoanThatBreaksOffFailsTheJobBeforeItRuns(t *testing.T) {
 	l.SampleBytes = 300 << 10
 	id, loan := l.submitContinuation(l.wait(l.submit(sampling, nil)), sampling)
 	l.Run(1)
-	for in := range loan.Instalments(id, len(l.Lanes)-1, 0) {
-		if in.Seq != 1 { // The others are not taken in its place.
+	for batch := range loan.Instalments(id, len(l.Lanes)-1, 0) {
+		if in := batch[0]; in.Seq != 1 { // The others are not taken in its place.
 			l.Offer(*in)
 		}
 	}

@@ -80,8 +80,9 @@ func (l *Loan) announce(taken []*dealing, parts int) {
 }
 
 // Instalments yields the inputs that must follow the submission, for the job that it has become.
-// The parts take turns, so that none waits long for its next. Each one's last is empty, and lets it run. So each input must be saved before the next is offered.
-func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.Seq[*model.Input] {
+// The parts take turns, so that none waits long for its next. Each one's last is empty, and lets it run, so those come together.
+// Each batch must be saved before the next is offered.
+func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.Seq[[]*model.Input] {
 	instalment := func(part int, number uint64, payload []byte) *model.Input {
 		item := model.Item{Key: number, Tag: l.Submitted.Print, Payload: payload}
 		return &model.Input{
@@ -89,7 +90,7 @@ func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.S
 			Seq: number, Prev: number - 1, Epoch: start, Body: item.Append(nil),
 		}
 	}
-	return func(yield func(*model.Input) bool) {
+	return func(yield func([]*model.Input) bool) {
 		nexts, rounds := make([]func() (*journalpb.Loan, bool), len(l.parts)), uint64(0)
 		for part, outcomes := range l.parts {
 			next, stop := iter.Pull(pieces(outcomes, instalmentBytes))
@@ -98,15 +99,17 @@ func (l *Loan) Instalments(job model.JobID, lanes int, start model.Epoch) iter.S
 		}
 		for number := uint64(1); number < rounds; number++ {
 			for part, next := range nexts {
-				if piece, more := next(); more && !yield(instalment(part, number, model.Marshal(piece))) {
+				if piece, more := next(); more && !yield([]*model.Input{instalment(part, number, model.Marshal(piece))}) {
 					return
 				}
 			}
 		}
+		var last []*model.Input
 		for part := range l.parts {
-			if !yield(instalment(part, uint64(l.Submitted.Instalments[part]), nil)) {
-				return
-			}
+			last = append(last, instalment(part, uint64(l.Submitted.Instalments[part]), nil))
+		}
+		if len(last) > 0 {
+			yield(last)
 		}
 	}
 }

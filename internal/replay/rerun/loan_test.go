@@ -34,9 +34,11 @@ func (l lab) submitContinuation(job *reprisev1.Job, source string) (model.JobID,
 // continued also sends it the instalments, one in each epoch.
 func (l lab) continued(job *reprisev1.Job, source string) model.JobID {
 	id, loan := l.submitContinuation(job, source)
-	for in := range loan.Instalments(id, len(l.Lanes)-1, 0) {
+	for batch := range loan.Instalments(id, len(l.Lanes)-1, 0) {
 		l.Run(1)
-		l.Offer(*in)
+		for _, in := range batch {
+			l.Offer(*in)
+		}
 	}
 	return id
 }

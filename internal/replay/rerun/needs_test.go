@@ -86,3 +86,24 @@ def main(args):
 		t.Errorf("got %v", commands)
 	}
 }
+
+func TestAStandInKeepsItsHandleThoughItsDeviceIsDown(t *testing.T) {
+	const source = `
+def sample():
+    first, second = book("p/0", 60, queue = True), book("p/1", 60, queue = True)
+    return [run(w, "circuit").error for w in [first, second] * 1]
+
+def main(args):
+    spawn(sample, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 2, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	l.Fail("p/1")
+	next := l.continued(job, l.changed(source, "* 1", "* 2"))
+	l.Run(50)
+	l.Restore("p/1")
+	if got := l.wait(next).Result.GetJson(); got != "[null,null,null,null]" {
+		t.Errorf("its commands' errors are %s", got)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -26,8 +27,15 @@ const Passes = 2
 // Shares returns each researcher's waits for the requests of some epochs, under the recorded shares and under others.
 // Both come from stand-ins, so only the shares make them differ. It calls step for each epoch of each pass.
 func Shares(ctx context.Context, src history.Source, from, through model.Epoch, shares map[string]float64, step func()) ([]*reprisev1.TriedWaits, error) {
-	held := holds{}
-	if err := rederive.Grid(ctx, src, from, through, held.follower(step)); err != nil {
+	held, starts := holds{}, map[model.Epoch][]grid.PlannedStart{}
+	follow := held.follower(step)
+	err := rederive.Grid(ctx, src, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
+		if started := grid.PlannedStarts(seal.Epoch, outcome.Jobs); started != nil {
+			starts[seal.Epoch] = started
+		}
+		return follow(seal, outcome)
+	})
+	if err != nil {
 		return nil, err
 	}
 	var worlds [2]*world
@@ -36,6 +44,7 @@ func Shares(ctx context.Context, src history.Source, from, through model.Epoch, 
 		if err != nil {
 			return nil, err
 		}
+		g.Prescribe(starts) // Otherwise a job might start after its recorded requests.
 		worlds[i] = newWorld(g, held)
 	}
 	recorded, tried := worlds[0], worlds[1]
@@ -44,7 +53,7 @@ func Shares(ctx context.Context, src history.Source, from, through model.Epoch, 
 		control := &journalpb.Control{Kind: &journalpb.Control_Allotment{Allotment: &journalpb.Allotment{Name: name, Share: shares[name]}}}
 		tried.grid.ApplyUnstamped(&model.Input{Kind: model.KindControl, Source: model.SourceOf(model.NodeOf(model.Journal, 1), 1), Body: model.Marshal(control)})
 	}
-	err := src.Tape(ctx, model.Grid, from, through, func(inputs []byte) error {
+	err = src.Tape(ctx, model.Grid, from, through, func(inputs []byte) error {
 		for in := range model.Inputs(inputs) {
 			if in.Kind == model.KindSeal {
 				step()

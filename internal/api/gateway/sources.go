@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/tidwall/gjson"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/study"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// A job's sources are those whose results it takes. The grid may have forgotten them, and knows nothing of a continuation's.
+
+// nameSources gives a continuation the after of the job whose results it has taken over, and any job the faults of its ended sources.
+func (g *Gateway) nameSources(ctx context.Context, s *journalpb.Submit) error {
+	continues := s.Spec.Continues
+	if m := record.ManifestOf(s.Spec); m != nil && m.Given != "" {
+		continues = m.Continues
+	}
+	if continues != 0 && s.Plan == nil {
+		first, err := ifReadable(ctx, continues, g.wholeJob)
+		if err != nil {
+			return err
+		} else if taken := resultsOf(first); taken != "" && strings.HasSuffix(s.Spec.ArgsJson, taken[1:]) {
+			s.Spec.After, s.Spec.AfterAny = first.Spec.After, first.Spec.AfterAny
+		}
+	}
+	for _, id := range append(slices.Clip(s.Spec.After), s.Spec.Array.GetRetryOf()) {
+		source, err := ifReadable(ctx, id, g.job)
+		if err != nil {
+			return err
+		} else if source.GetEndEpoch() != 0 {
+			s.Inherits = append(s.Inherits, source.Faults...)
+		}
+	}
+	slices.Sort(s.Inherits)
+	s.Inherits = slices.Compact(s.Inherits)
+	return nil
+}
+
+// ifReadable returns nil if the caller has no such job.
+func ifReadable(ctx context.Context, id uint64, read func(context.Context, uint64) (*reprisev1.Job, error)) (*reprisev1.Job, error) {
+	if id == 0 {
+		return nil, nil
+	}
+	job, err := read(ctx, id)
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied {
+		return nil, nil
+	}
+	return job, err
+}
+
+// resultsOf returns a JSON object with the two lists that end a dependent's arguments, or "" for any other job.
+func resultsOf(job *reprisev1.Job) string {
+	if len(job.GetSpec().GetAfter()) == 0 || job.Unstarted {
+		return ""
+	}
+	return listsOf(job.Spec.ArgsJson)
+}
+
+func listsOf(args string) string {
+	return `{"` + study.ResultsKey + `":` + gjson.Get(args, study.ResultsKey).Raw + `,"` + study.SourcesKey + `":` + gjson.Get(args, study.SourcesKey).Raw + "}"
+}
+
+// withResultsLast returns the arguments of a dependent's continuation in the form of a dependent's, unless its results have been changed.
+func withResultsLast(job *reprisev1.Job, args string) string {
+	taken := resultsOf(job)
+	if args == "" || taken == "" || gjson.Get(listsOf(args), "@ugly").Raw != gjson.Get(taken, "@ugly").Raw {
+		return cmp.Or(args, job.Spec.GetArgsJson())
+	}
+	var objects []string
+	for name, value := range gjson.Parse(args).ForEach {
+		if name.Str != study.ResultsKey && name.Str != study.SourcesKey {
+			objects = append(objects, "{"+name.Raw+":"+value.Raw+"}")
+		}
+	}
+	return study.Merge(append(objects, taken)...)
+}

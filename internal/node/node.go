@@ -170,7 +170,7 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	defer mesh.Close()
 	mesh.Spawn(actor.PortUsage, meterOf(mesh))
 	_ = witness.Reserve(fs) // A worker runs on a full disk too, and its witness tries again at each save.
-	mesh.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, fs, members.Topology) })
+	mesh.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor { return witness.New(env, fs, members.Topology).In(o.Zone, o.clockID()) })
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 		return worker.New(env, worker.Config{
 			Topology: members.Topology(), Zone: o.Zone, Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20,

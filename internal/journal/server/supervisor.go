@@ -47,7 +47,7 @@ func (n *Node) Start(env actor.Env) actor.Actor {
 	n.run.Store(env.Rand().Uint64() ^ uint64(env.Now()) | 1)
 	wal.Start(env, n.log)
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
-		return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log, s.callers)
+		return witness.New(env, n.cfg.Disk, n.Topology).Beside(n.log, s.callers).In("", n.cfg.Lanes.ClockID)
 	})
 	s.adopt(n.Topology())
 	n.cfg.Lanes.Recovered = nil // A lane that starts here later has run since.

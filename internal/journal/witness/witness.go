@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -66,6 +67,10 @@ type Witness struct {
 	lanes    map[uint32]*journalpb.LaneRecord
 	log      *wal.Log
 	callers  *Callers
+	// recalled are the absences that the disk held at the start.
+	recalled map[uint32]*journalpb.Absence
+	zone     string
+	machine  uint64
 
 	// recruited says that some lane has addressed this run.
 	recruited bool
@@ -94,7 +99,17 @@ func New(env actor.Env, files disk.FS, topology func() *journalpb.Topology) *Wit
 	} else if saved.GetLanes() != nil {
 		w.lanes = saved.Lanes
 	}
+	w.recalled = map[uint32]*journalpb.Absence{}
+	for lane, record := range w.lanes {
+		w.recalled[lane] = record.GetAbsence()
+	}
 	env.Send(env.Self(), tick{})
+	return w
+}
+
+// In names the zone that the node was started in, and its machine. Either may be unset.
+func (w *Witness) In(zone string, machine uint64) *Witness {
+	w.zone, w.machine = zone, machine
 	return w
 }
 
@@ -203,6 +218,10 @@ func (w *Witness) Flush() {
 	for _, q := range w.asked {
 		lane, _ := q.from.Port.Lane()
 		m := &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved}
+		m.Zone, m.Machine = zones.OfWorker(w.topology(), uint32(w.env.Self().Node), w.zone), w.machine
+		if old, told := w.recalled[uint32(lane)], m.Record.GetAbsence(); old != nil {
+			m.Recalled = old.Term == told.GetTerm() && old.Index == told.GetIndex()
+		}
 		if w.log != nil {
 			m.LastIndex = w.log.Last(lane)
 		}

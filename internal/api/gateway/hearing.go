@@ -211,15 +211,16 @@ func (s *search) meet(ctx context.Context, jobs []uint64, epoch model.Epoch) (tr
 			strangers = append(strangers, id)
 		}
 	}
-	met := map[uint64]*outline{}
-	if err := g.lookUp(access.SeeingAll(ctx), strangers, met); err != nil {
+	met, err := g.outlines(access.SeeingAll(ctx), strangers, func(error) bool { return false })
+	if err != nil {
 		return nil, err
 	}
 	patience, stop := context.WithTimeout(ctx, probeWait)
 	defer stop()
 	probes, patience := errgroup.WithContext(patience)
 	probes.SetLimit(parallelLookups)
-	for id, job := range met {
+	for i, job := range met {
+		id := strangers[i]
 		right, err := g.rightTo(ctx, job)
 		if err != nil {
 			return nil, err

@@ -35,7 +35,7 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 	} else if err := firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames), atMost("the number of written jobs", len(req.Written), maxWritten),
 		atMost("the number of received replies", len(req.Received), maxNames)); err != nil {
 		return err
-	} else if err := g.lookUp(ctx, req.Jobs, map[uint64]*outline{}); err != nil {
+	} else if _, err := g.outlines(ctx, req.Jobs, func(error) bool { return false }); err != nil {
 		return err
 	}
 	s := &replyStream{g: g, lineage: g.lineageNumber(), send: g.untilUnshared(ctx, withoutReceived(req.Received, stream.Send)), hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	conditions "github.com/reprise-grid/reprise/internal/history/search"
@@ -108,7 +109,26 @@ func (g *Gateway) ListFaults(ctx context.Context, r *connect.Request[reprisev1.L
 	if r.Msg.Fault != 0 {
 		next = 0
 	}
+	if access.CallerOf(ctx).Job != 0 && err == nil {
+		faults, err = g.withOwnDetails(ctx, faults)
+	}
 	return respond(&reprisev1.ListFaultsResponse{Faults: faults, NextBefore: next}, err)
+}
+
+// withOwnDetails keeps from a script the errors of jobs that are only shared with its owner.
+func (g *Gateway) withOwnDetails(ctx context.Context, faults []*reprisev1.Fault) ([]*reprisev1.Fault, error) {
+	faults = slices.Clone(faults)
+	for i, fault := range faults {
+		if fault.Detail == "" || len(fault.Devices) > 0 || len(fault.Affected) == 0 {
+			continue
+		} else if origin, err := g.outline(access.SeeingAll(ctx), fault.Affected[0].Job); err != nil {
+			return nil, err
+		} else if origin.owner != access.CallerOf(ctx).User {
+			faults[i] = proto.CloneOf(fault)
+			faults[i].Detail = ""
+		}
+	}
+	return faults, nil
 }
 
 // wholeJob returns a job with its arguments.

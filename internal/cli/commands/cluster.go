@@ -18,7 +18,7 @@ func newClusterCommand() *cobra.Command {
 		Use:   "cluster",
 		Short: "Show leaders, lag, nodes and anything unhealthy; or change the cluster",
 		Long: "Show each lane's leader, replicas and progress, the nodes, what loss the cluster would survive, and its problems by cause.\n" +
-			"Only operators see the nodes. The subcommands change the cluster while it runs.",
+			"Only operators and maintainers see the nodes. The subcommands change the cluster while it runs.",
 		Example: "  reprise cluster\n  reprise cluster --json\n  reprise cluster wait --timeout 30s",
 		Args:    cobra.NoArgs,
 	}, showCluster)
@@ -81,7 +81,7 @@ func newWaitCommand() *cobra.Command {
 func newTargetsCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:     "targets",
-		Short:   "List the journal nodes and workers as a Prometheus file_sd file",
+		Short:   "List all nodes but the agents as a Prometheus file_sd file",
 		Example: "  reprise cluster targets > /etc/prometheus/reprise.json",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, r remote, _ []string) error {

@@ -65,7 +65,7 @@ func newRunCommand() *cobra.Command {
 		Use:   "run FILE.py [-- ARGS]",
 		Short: "Run a Python script here, as a job that can be resumed and rerun",
 		Long: "Run a Python script here, as one job. The job records the script, its inputs, its commands and its output.\n" +
-			"After a crash or Ctrl-C, --resume starts it again against that record, and no command runs twice.\n\n" +
+			"After a crash or Ctrl-C, --resume starts it again against that record, and no command that has an outcome runs twice.\n\n" +
 			"The exit code is 0 only if the job succeeds.",
 		Example: "  reprise run examples/hydrogen.py\n  reprise run fit.py --input data.csv -- --rounds 20\n  reprise run --resume 12",
 		Args:    o.checkArguments,

@@ -11,10 +11,25 @@ It gives a hash for each variable, the generators that it met, and whether anyth
 | The walk finds | A resume | A helper's call |
 |---|---|---|
 | All as recorded, and unchanged by the call | Skips it, and sets the generators that it drew from | Is used, if its generators' states, files, environment variables and packages are the script's |
-| A value that the call changes | Runs it again. If the changes are the recorded ones, so is the result. | Is not used |
+| New plain data that the call stores | Skips it, stores the data, and checks the walk's hashes | Is not used |
+| Any other change | Runs it again. If the changes are the recorded ones, so is the result. | Is not used |
 | A value that differs or is opaque | Runs it again | Is not used |
 
 A resume compares no files or environment variables, since a step is where a script reads what does not repeat.
+
+## Changes and files
+
+`changes.py` compares the script's variables, lists, dicts and objects slot by slot. It keeps a step's changes only if they are new plain data that nothing else holds, and if undoing them gives the first hashes back.
+`traces.py` sees what no hash shows: which objects are one, caches, open files and libraries' settings.
+
+`writes.py` follows a step's files by audit hooks. For a file that is not as a skipped step left it:
+
+| The file | The resume |
+|---|---|
+| Is over 1 MiB, and was replaced before anything looked at it | Does without that version |
+| Is missing, is as a recorded step left it, or was written anew by this start | Puts it back, or if it was not kept, runs the step again |
+| Was updated by the step, and has changed since | Leaves it, as it may hold another job's rows |
+| Is anything else | Runs the step again, and takes back an addition that the file already had |
 
 ## Seeds
 
@@ -24,10 +39,12 @@ A pool's tasks are seeded likewise, from the state in which the worker first had
 ## Not chosen
 
 - **Noting each generator as it is made.** NumPy's take no weak references, and a step could not tell its own draws from another thread's.
-- **Skipping a step that changes a value.** Every later step would then differ from its record, and new ones would compute from the stale value.
+- **Taking the recorded result of a step whose variables differ.** It may depend on them. So a step that reads a run's `uuid4` and returns a timing stops a resume once that is emitted.
+- **Skipping a step without its changes.** Every later step would then differ from its record, and new ones would compute from the stale value.
 
 ## Costs and limits
 
-- Each call hashes all that it can reach, before and after. A step that appends to a global list is never skipped.
+- Each call hashes all that it can reach, before and after. One that changes something hashes it a third time.
+- Between two skipped steps, a script that reads a large file which they update sees its latest content. A step that runs again may find a folder that it made.
 - Libraries' module variables, other than generators, are not walked. Nor is what compiled code reads on a helper, beyond the files on a program's command line.
 - A job of format 1 or 2 keeps its seeds and its steps' old comparison, in `format2.py`, and its maps get no helpers.

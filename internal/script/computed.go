@@ -2,17 +2,20 @@ package script
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // What a script works out may be otherwise in its next start. The record's entry then gives way to a new one at the same place.
 
-// lastSaves is the strand of the entries that make an earlier save the last of its name again.
-const lastSaves = record.MainStrand + "/save:last"
+// lastSaves ends the strand of the entries that make an earlier save the last of its name again, in the script or in a step.
+const lastSaves = "/save:last"
 
 // isComputed reports whether requests of a kind only tell what the script has worked out.
 func isComputed(op string) bool {
@@ -31,6 +34,8 @@ func (h *host) recorded(ctx context.Context, asked *request) (*record.Entry, err
 	switch {
 	case found == nil:
 		return nil, err
+	case asked.Op == record.OpStep && asked.onlyLooks() && h.act != nil && h.playback.diedOf[found.Place]:
+		return nil, nil
 	case asked.Op == record.OpSave && found.File != nil && *found.File != *asked.File:
 		return nil, nil
 	case asked.Op == record.OpResult, asked.Op == record.OpStep && !asked.onlyLooks():
@@ -81,13 +86,68 @@ type sessionKey struct {
 	key     int
 }
 
-// outdatedSaves returns an entry for each name whose last save by the ended script is not the last in the log.
-func (h *host) outdatedSaves() (entries []record.Entry) {
-	for _, name := range slices.Sorted(maps.Keys(h.lastSaved)) {
-		if e := h.lastSaved[name]; *e.File != h.outputs.latest(name) {
-			e.Place = record.Place{Strand: lastSaves, Position: len(entries)}
-			entries = append(entries, e)
+// settleSaves logs each last save within a strand again, if it is not the latest that the log has of its name.
+func (h *host) settleSaves(ctx context.Context, strand string, latest func(name string) record.File) error {
+	h.mu.Lock()
+	saves := maps.Clone(h.lastSaved)
+	h.mu.Unlock()
+	place := record.Place{Strand: strand + lastSaves}
+	for _, name := range slices.Sorted(maps.Keys(saves)) {
+		if e := saves[name]; isWithin(e.Strand, strand) && *e.File != latest(name) {
+			e.Place = place
+			if err := h.saveAgain(ctx, e); err != nil {
+				return err
+			}
+			place.Position++
 		}
 	}
-	return entries
+	return nil
+}
+
+// settleStep is for the result of a step that has run before. A resume that skips it takes the last of its saves in the log.
+func (h *host) settleStep(ctx context.Context, asked *request) error {
+	if asked.Op != record.OpStep || asked.onlyLooks() || h.act == nil || h.share != nil {
+		return nil
+	}
+	earlier := (&record.Record{Entries: h.playback.savesWithin(asked.Name)}).Outputs()
+	if len(earlier) == 0 && !h.holdsAny() {
+		return nil
+	}
+	return h.settleSaves(ctx, asked.Name, func(name string) record.File { return h.outputs.latestOr(earlier, name) })
+}
+
+// lastFailures has the places of the steps that raised an exception after which the script did nothing more, but try that step again.
+// Whatever ended the script may have caused it, so a resume tries again.
+func lastFailures(entries []record.Entry) map[record.Place]bool {
+	places := map[record.Place]bool{}
+	// wentOn is the nearest strand that all later work is within, and failed has the strands with a later failure.
+	wentOn, failed := "", map[string]bool{}
+	for _, e := range slices.Backward(entries) {
+		var answer struct{ Raised, Strand string }
+		switch {
+		case wentOn == record.MainStrand:
+			return places
+		case e.Op == record.OpStep && json.Unmarshal([]byte(e.Answer), &answer) == nil && answer.Raised != "":
+			if !failed[e.Strand] && (wentOn == "" || isWithin(wentOn, answer.Strand)) {
+				places[e.Place] = true
+			}
+			failed[e.Strand] = true
+		case !slices.Contains([]string{record.OpSave, record.OpModule, record.OpOrder, record.OpResult}, e.Op):
+			for wentOn = cmp.Or(wentOn, e.Strand); !isWithin(e.Strand, wentOn) && wentOn != record.MainStrand; {
+				wentOn = cmp.Or(wentOn[:max(strings.LastIndexByte(wentOn, '/'), 0)], record.MainStrand)
+			}
+		}
+	}
+	return places
+}
+
+// originOf says whether a hash begins that of one of the job's inputs, or of a file as a recorded step left it.
+func (h *host) originOf(hash string) string {
+	if slices.ContainsFunc(h.record.Manifest.Files, func(f record.File) bool { return strings.HasPrefix(f.SHA256, hash) }) {
+		return "input"
+	}
+	if slices.ContainsFunc(h.record.Entries, func(e record.Entry) bool { return e.Op == record.OpStep && strings.Contains(e.Answer, hash) }) {
+		return "step"
+	}
+	return ""
 }

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -42,6 +43,19 @@ func bundleOf(r *record.Record) (*Bundle, error) {
 
 // site is where a script runs: the folder that it lies in, and its working folder.
 type site struct{ folder, working string }
+
+// missesFile keeps a job open whose script has failed for want of a file, unless it runs where it began.
+func (at site) missesFile(first record.Environment, failure string) error {
+	began := cmp.Or(first.Working, first.Folder)
+	for _, pair := range [][2]string{{first.Folder, at.folder}, {first.Working, at.working}} {
+		there, here := pair[0], pair[1]
+		if resolved, _ := filepath.EvalSymlinks(here); there != "" && there != here && there != resolved {
+			return fmt.Errorf("its script misses a file that the record lacks (%s); put that in %s, or resume where the job began, in %s, with its inputs as they were",
+				failure, at.working, began)
+		}
+	}
+	return nil
+}
 
 // siteHere returns the user's own folders, if they have the bundle's files just where a copy would. A job that began in a copy keeps to one.
 func (b *Bundle) siteHere(working string, job uint64) (site, bool) {

@@ -56,7 +56,9 @@ func (in *incarnation) joinRecords(ctx context.Context, own *record.Record) (*re
 	job, err := in.api.Job(ctx, own.Manifest.Helps.Job)
 	if err != nil {
 		return nil, err
-	} else if client.Final(job.State) {
+	}
+	// An earlier format cannot show that a helper's work is the same, so that job computes it all.
+	if helped := record.ManifestOf(job.Spec); client.Final(job.State) || helped != nil && helped.Format < 3 {
 		return nil, errHelped
 	}
 	joined, err := record.Read(ctx, in.api, job, in.job.StartEpoch)

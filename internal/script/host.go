@@ -61,6 +61,7 @@ const (
 	opMap     = "map"
 	opHelped  = "helped"
 	opGiven   = "given"
+	opOrigin  = "origin"
 )
 
 // maxNotes bounds the reasons that are shown for computing steps again.
@@ -209,7 +210,7 @@ func (h *host) setting() any {
 	}
 	return map[string]any{
 		"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format,
-		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
+		"off": h.record.Manifest.Off, "resumes": len(h.record.Entries) > 0, "helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
 	}
 }
 
@@ -276,6 +277,8 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 		return h.beginMap(asked)
 	case opGiven:
 		return response{Answer: encode(h.record.Manifest.Given)}, nil
+	case opOrigin:
+		return response{Answer: encode(h.originOf(asked.Name))}, nil
 	case opHelped:
 		return given, errHelped
 	}
@@ -333,6 +336,9 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 	if found == nil {
 		h.playback.advance(asked)
 		if held, err := h.holdsBack(ctx, asked); held {
+			return nil, err
+		}
+		if err := h.settleStep(ctx, asked); err != nil {
 			return nil, err
 		}
 	}

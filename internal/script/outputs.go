@@ -67,10 +67,13 @@ func (o *outputs) log(file *record.File) {
 }
 
 // latest returns the file that the job now has under a name.
-func (o *outputs) latest(name string) record.File {
+func (o *outputs) latest(name string) record.File { return o.latestOr(o.recorded, name) }
+
+// latestOr returns the last file of a name that this start has logged, or else the earlier one.
+func (o *outputs) latestOr(earlier map[string]record.File, name string) record.File {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return cmp.Or(o.logged[name], o.recorded[name])
+	return cmp.Or(o.logged[name], earlier[name])
 }
 
 // spool gives a request a file without a name, in a runner's folder, or if that is empty, in the system's.

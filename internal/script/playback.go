@@ -80,6 +80,8 @@ type playback struct {
 	// lastSaves has the place of each name's last save, and beyond the strands that have done new work.
 	lastSaves map[string]record.Place
 	beyond    map[string]bool
+	// diedOf has the earlier entries' lastFailures.
+	diedOf map[record.Place]bool
 }
 
 func newPlayback(earlier []record.Entry) *playback {
@@ -87,7 +89,7 @@ func newPlayback(earlier []record.Entry) *playback {
 		entries: map[record.Place]*record.Entry{}, ends: map[string]int{}, earlier: earlier,
 		unplayed: map[record.Place]bool{}, submitted: map[string][]record.Place{}, skipped: map[string]bool{},
 		within: map[string][]*record.Entry{}, steps: map[string]bool{}, workers: workersSessions{},
-		lastSaves: map[string]record.Place{}, beyond: map[string]bool{},
+		lastSaves: map[string]record.Place{}, beyond: map[string]bool{}, diedOf: lastFailures(earlier),
 	}
 	for i := range earlier {
 		e := &earlier[i]
@@ -144,6 +146,16 @@ func (p *playback) reaches(strand string, requests int) bool { return p.ends[str
 // entryOf returns the entry whose replies have a tag.
 func (p *playback) entryOf(tag int64) *record.Entry {
 	return &p.earlier[slices.IndexFunc(p.earlier, func(e record.Entry) bool { return e.Tag() == tag })]
+}
+
+// savesWithin returns the earlier saves of a strand, and of all that it started.
+func (p *playback) savesWithin(strand string) (saves []record.Entry) {
+	for _, e := range p.within[strand] {
+		if e.Output() != nil {
+			saves = append(saves, *e)
+		}
+	}
+	return saves
 }
 
 // skip notes that a strand, and all that it started, will not run. It returns their entries.

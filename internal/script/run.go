@@ -187,7 +187,7 @@ func (in *incarnation) lead(ctx context.Context, r *record.Record, b *Bundle) (e
 	defer h.release()
 	end, err = in.runAtSite(limited, h, b)
 	if err == nil {
-		err = in.settle(ctx, h)
+		err = h.settle(ctx)
 	}
 	// Commands that a script leaves behind still run, unless it has failed.
 	if in.result = h.results.value(); err == nil && end.Error == "" && !in.batches.await(limited, new(request)) {
@@ -197,17 +197,11 @@ func (in *incarnation) lead(ctx context.Context, r *record.Record, b *Bundle) (e
 }
 
 // settle logs where a script that has ended took another course than its earlier starts.
-func (in *incarnation) settle(ctx context.Context, h *host) error {
-	for _, e := range h.outdatedSaves() {
-		if err := in.storeHeld(ctx, h, e.File); err != nil {
-			return err
-		}
-		in.link.post(logged(record.EntryName, e))
-	}
+func (h *host) settle(ctx context.Context) error {
 	if commands := h.playback.unused(); commands > 0 {
 		h.say(fmt.Sprintf("the script ended without asking for %d commands that its threads or tasks had run before it was resumed", commands))
 	}
-	return nil
+	return h.settleSaves(ctx, record.MainStrand, h.outputs.latest)
 }
 
 // runAtSite runs the script in a runner's folder, among the user's own files, or from a copy beside those.
@@ -247,8 +241,8 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", at.folder)
 	}
 	end, err = h.run(ctx, in.python, &b.Manifest, at)
-	if hasMoved := len(h.record.Environments) > 0 && (b.Folder != at.folder || at.folder != at.working); err == nil && hasMoved && strings.HasPrefix(end.Error, "FileNotFoundError") {
-		err = fmt.Errorf("its script misses a file that the record lacks (%s); put that in %s, or resume where the job began, in %s, with its inputs as they were", end.Error, at.working, b.Folder)
+	if err == nil && len(h.record.Environments) > 0 && strings.HasPrefix(end.Error, "FileNotFoundError") {
+		err = at.missesFile(h.record.Environments[0], end.Error)
 	}
 	return end, err
 }

@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 
@@ -35,17 +36,31 @@ func (h *host) release() {
 	}
 }
 
-// storeHeld gives the job the file of a save, if that was held back.
-func (in *incarnation) storeHeld(ctx context.Context, h *host, file *record.File) error {
-	found, held := h.heldBack.Load(file.Name)
-	if !held {
-		return nil
+func (h *host) holdsAny() bool {
+	for range h.heldBack.Range {
+		return true
 	}
-	kept := found.(*request)
-	if err := kept.hashFile(ctx); err != nil || kept.File.SHA256 != file.SHA256 {
+	return false
+}
+
+// saveAgain logs a save, and gives the job its file if that was held back.
+func (h *host) saveAgain(ctx context.Context, e record.Entry) error {
+	again, file := &request{Entry: e, Name: e.File.Name}, *e.File
+	if found, held := h.heldBack.Load(file.Name); held {
+		kept := found.(*request)
+		if err := kept.hashFile(ctx); err != nil {
+			return err
+		} else if kept.File.SHA256 == file.SHA256 {
+			again.content = kept.content
+		}
+	}
+	if _, err := h.act(ctx, again); err != nil {
 		return err
+	} else if again.File == nil {
+		return fmt.Errorf("the cluster would not take the output %s: %s", file.Name, again.Answer)
 	}
-	return in.options.upload(ctx, in.api, in.job.Id, kept.content)
+	h.outputs.log(&file)
+	return nil
 }
 
 // supersedes reports whether the record's last save of a name is yet to come, for a strand that has not gone beyond the record.

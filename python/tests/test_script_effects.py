@@ -1,5 +1,8 @@
 """A step is skipped only if a resume is left as the step would have left it."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 from script_runs import Scripts
 
@@ -20,6 +23,13 @@ EFFECTS = [
     ("decimal.getcontext().prec = 3", "decimal.Decimal(1) / 3"),
     ("ready.set()", "ready.is_set()"),
     ("table.write('row')", "table.tell()"),
+    ("pair.append(shared)", "shared.append(2) or pair"),
+    ("global best; best = pair[0] = [7]", "best.append(3) or pair"),
+    ("pair.append(model())", "model().clear() or pair"),
+    ("pair.pop(0), pair.append(1)", "pair"),
+    ("pair.append(1), numbers.fill(2)", "pair, numbers"),
+    ("pair.append(numbers[:1])", "numbers.fill(3) or pair"),
+    ("holder.n = holder.table.write('row')", "table.tell()"),
     ("os.chdir('/usr')", "os.getcwd()"),
 ]
 
@@ -32,6 +42,7 @@ class Base: pass
 class Holder(Base): count = 0
 best, current, pair, holder, doomed, ready, table = [], [], [[], []], Holder(), 1, threading.Event(), open("t", "w")
 holder.own = shared = []
+numbers, holder.table = numpy.zeros(2), table
 """
     source += "".join(f"@reprise.step\ndef act(): {does}\nact(), print({shows})\n" for does, shows in EFFECTS)
     first, last = scripts.to_the_end(source + "client.devices(), crash()")
@@ -113,3 +124,95 @@ def test_a_helpers_call_is_not_used_if_a_cache_held_another_value_there(scripts)
             print(repr(steps._Call(call, (), {}).differs_from_helpers(offer)))
     """)
     assert run.lines == ["''", "'the cache of <lambda> differs'"], run.stderr
+
+
+def test_a_step_that_stores_new_data_is_skipped_and_the_data_is_stored_again(scripts):
+    first, last = scripts.to_the_end("""
+        import collections, httpx, numpy as np, time
+        class Fit:
+            tries = 0
+            def __init__(self): self.seconds, self.slots = 0.0, [None, None]
+        fit, history, by_name, calls, web = Fit(), [], collections.defaultdict(list), 0, httpx.Client()
+        def main(total=0):
+            @reprise.step
+            def point(n, out):
+                global calls; nonlocal total
+                (notes / f"ran {os.urandom(4).hex()}").touch(), os.mkdir(f"run{n}"), web.headers
+                history.append(row := {"at": time.time(), "x": np.full(2, time.time() % 1)})
+                by_name["a"].append(time.time()), out.append((n, time.time()))
+                calls, total, Fit.tries, fit.seconds, fit.slots[n] = calls + 1, total + time.time(), n, row["at"], [n]
+                return row["at"]
+            for n in range(2): reprise.emit("at", point(n, out := [])), print(out, total)
+        main(), print(vars(fit), Fit.tries, history, by_name, calls)
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines != [] and len(list(scripts.notes.glob("ran *"))) == 2
+    assert "again" not in first.stderr
+
+
+def test_a_step_that_runs_again_appends_its_row_once(scripts):
+    _, last = scripts.to_the_end("""
+        numbers = (n for n in range(9))
+        @reprise.step
+        def point():
+            with open("rows", "a") as rows: print(next(numbers), file=rows)
+        point(), point(), client.devices(), crash(), point(), print(open("rows").read().split())
+    """)
+    assert last.lines == ["['0', '1', '2']"]
+
+
+UPDATING = """
+import h5py, json, numpy as np, sqlite3
+kept = sqlite3.connect("kept.db")
+kept.execute("create table if not exists t (x primary key)")
+@reprise.step
+def point(n):
+    with kept: kept.execute("insert into t values (?)", [n])
+    with h5py.File("large.h5", "a") as file: file[str(n)] = np.zeros(200_000)
+    pathlib.Path("all.json").write_text(json.dumps([*json.load(open("all.json")), n]))
+os.path.exists("all.json") or pathlib.Path("all.json").write_text("[]")
+point(0), point(1), client.devices(), crash(), point(2)
+print([x for x, in kept.execute("select x from t")], list(h5py.File("large.h5")), open("all.json").read())
+"""
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_resume_keeps_what_others_have_added_to_a_file_that_its_steps_update(scripts, tmp_path, moves):
+    first = scripts.run(UPDATING)
+    (scripts.folder / "all.json").write_text("[0, 1, 9]")
+    with closing(sqlite3.connect(scripts.folder / "kept.db")) as database, database:
+        database.execute("insert into t values (9)")
+    last = scripts.resume(first.job, folder=tmp_path if moves else None)
+    rows = [0, 1, 2] if moves else [0, 1, 9, 2]
+    assert last.lines == [f"{rows} ['0', '1', '2'] {rows}"], last.stderr
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_step_does_not_run_again_for_a_large_file_that_was_replaced_unread(scripts, tmp_path, moves):
+    first = scripts.run("""
+        @reprise.step
+        def point(n):
+            with (notes / "ran").open("a") as ran: ran.write(str(n))
+            pathlib.Path("state").write_text(str(n) * (2 + n << 20))
+        point(0), point(1), print(os.path.getsize("state")), point(2), point(3), print(open("state").read(1))
+        point(4), point(5), reprise.step(lambda: pathlib.Path("state").write_text("end"))()
+        client.devices(), crash(), print(open("state").read())
+    """)
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    last = scripts.resume(first.job, folder=elsewhere if moves else None)
+    assert last.lines == [*first.lines, "end"] and (scripts.notes / "ran").read_text() == "012345" + "13"
+
+
+def test_a_resume_tries_a_step_again_whose_exception_was_the_last_thing_before_the_crash(scripts):
+    *_, last = scripts.to_the_end("""
+        import time
+        def once(name): return not (notes / name).exists() and not (notes / name).touch()
+        @reprise.step
+        def fetch():
+            if once("down"): raise ConnectionError
+            client.devices(), crash("in the second try")
+            return 5
+        try: print(reprise.step(lambda: fetch())())
+        except ConnectionError: time.sleep(0.5), crash()
+    """)
+    assert last.lines == ["5"]

@@ -85,3 +85,9 @@ def test_a_resume_that_misses_a_file_in_a_copy_does_not_end_the_job(scripts, tmp
     moved = scripts.resume(first.job, folder=tmp_path)
     assert moved.state == "interrupted" and str(scripts.folder) in moved.report["error"]
     assert scripts.resume(first.job).lines == ["1"]
+
+
+def test_a_resume_that_misses_a_file_where_the_job_began_fails(scripts):
+    scripts.write("client.devices(), crash(), open('mistyped')")
+    first = finished(scripts.start(scripts.folder / "main.py", folder=scripts.notes))
+    assert scripts.resume(first.job, folder=scripts.notes).state == "failed"

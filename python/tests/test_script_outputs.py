@@ -22,6 +22,18 @@ def test_the_last_save_counts_however_often_an_earlier_start_saved(scripts, clie
     assert dict(client.job(first.job).outputs) == {"fewer": 1, "other": True, "stepped": "last", "new": 2}
 
 
+def test_a_skipped_step_leaves_the_last_save_of_the_start_in_which_it_ended(scripts, client):
+    first, *_ = scripts.to_the_end("""
+        @reprise.step
+        def work():
+            for n in range(0 if (notes / "once").exists() else 3): reprise.save("fit", n)
+            reprise.save("first", 1), (notes / "once").exists() or reprise.save("first", 2)
+            client.devices(), crash(), reprise.save("fit", "final")
+        work(), client.devices(), crash("after it")
+    """)
+    assert dict(client.job(first.job).outputs) == {"fit": "final", "first": 1}
+
+
 def test_values_come_back_as_they_were_saved(scripts, client):
     run = scripts.run("""
         import io

@@ -235,3 +235,24 @@ def test_a_record_of_each_format_still_verifies_and_reruns(cli, name):
     rerun = evidence.rerun()
     assert (rerun.state, rerun.differs, rerun.commands_matched) == ("succeeded", None, 4)
     assert rerun.output == (folder / f"{name}.txt").read_text()
+
+
+def test_a_helper_has_the_format_of_its_job_so_that_an_earlier_release_can_read_it(client):
+    manifest = {"format": 2, "main": "a.py", "files": [], "threads": 1}
+    job = client.submit(source="def main(args): recv()", args={"script": manifest})
+    helper = client._transport.call("StartHelper", {"job": job.id, "map": "main/mapped:.0", "share": 1})["job"]
+    assert (
+        json.loads(client._transport.call("GetJob", {"job": helper})["job"]["spec"]["argsJson"])["script"]["format"]
+        == 2
+    )
+
+
+def test_an_earlier_formats_generator_has_the_hash_that_it_had(scripts):
+    run = scripts.run("""
+        import random
+        from reprise._script import host
+        host.FORMAT = 2
+        class Noise(random.Random): pass
+        print(vars(Noise(4)), vars(Noise()))
+    """)
+    assert run.lines == ["{'gauss_next': None} {'gauss_next': None}"]

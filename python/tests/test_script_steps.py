@@ -105,7 +105,7 @@ def test_a_step_that_changes_a_value_does_so_again_on_its_recorded_answers(scrip
         session, history = client.session(), []
         @reprise.step
         def measure(totals):
-            history.append(session.run(RABI, {"theta": 1.5 + len(history)}).counts)
+            history.append({*session.run(RABI, {"theta": 1.5 + len(history)}).counts.items()})
             totals["n"] += 1
             return os.urandom(4)
         totals = {"n": 0}

@@ -37,7 +37,7 @@ func (g *Gateway) StartHelper(ctx context.Context, r *connect.Request[reprisev1.
 	}))
 	needs.Helps = job.Id
 	share := &record.Share{Job: job.Id, Map: r.Msg.Map, Number: int(r.Msg.Share)}
-	request, err := record.Submission(record.Manifest{Format: record.Version, Main: script.Main, Threads: script.Threads, Helps: share},
+	request, err := record.Submission(record.Manifest{Format: script.Format, Main: script.Main, Threads: script.Threads, Helps: share},
 		&reprisev1.JobSpec{Name: fmt.Sprintf("helper of job %d", job.Id), Project: cmp.Or(job.AskedProject, job.Spec.Project), Hosting: needs})
 	if err != nil {
 		return nil, err

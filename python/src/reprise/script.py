@@ -130,7 +130,7 @@ def sleep(seconds: Seconds) -> None:
 
 
 def step(function: Callable[P, T]) -> Callable[P, T]:
-    """Saves each result of a function, so that a resume skips the call. It should change nothing but by its result."""
+    """Saves each result of a function, so that a resume skips the call."""
 
     @functools.wraps(function)
     def saved(*args: P.args, **keywords: P.kwargs) -> T:

@@ -105,7 +105,8 @@ def _change_numpy(numpy_random: Any) -> None:
 def _seed_if_unseeded(seed: Callable[..., None], generator: random.Random, a: object = None, version: int = 2) -> None:
     fresh = fresh_seed() if a is None else None
     seed(generator, a if fresh is None else fresh, version)
-    vars(generator).update({generators.SPLITS: 0, generators.SEED: fresh})
+    if host.FORMAT >= 3:  # They count in the hash of a step's arguments.
+        vars(generator).update({generators.SPLITS: 0, generators.SEED: fresh})
     if generator is vars(random)["_inst"]:
         _note_seed("random", a)
 

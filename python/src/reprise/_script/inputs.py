@@ -11,10 +11,11 @@ from typing import Any
 
 from . import contents, host
 from .hooks import when_imported, wrap
-from .writes import EVENTS, changed_by, command_of
+from .writes import EVENTS, changed_by, command_of, listen
 
 # In a command line, a file that the program writes follows one of these.
 _BEFORE_OUTPUT = re.compile(r">+|-o|--out(put)?|of|tee")
+_HDF5_MODES = dict.fromkeys(("a", "r+"), os.O_RDWR) | dict.fromkeys(("w", "w-", "x"), os.O_RDWR | os.O_TRUNC)
 
 _released: set[str] = set()
 
@@ -50,7 +51,7 @@ def _open_hdf5(
     make: Callable[..., None], file: object, name: object, mode: str = "r", *args: Any, **keywords: Any
 ) -> None:
     """Its compiled code tells no audit hook."""
-    sys.audit("open", name, None, os.O_RDONLY if mode in ("r", None) else os.O_RDWR)
+    sys.audit("open", name, None, _HDF5_MODES.get(mode, os.O_RDONLY))
     make(file, name, mode, *args, **keywords)
 
 
@@ -60,3 +61,5 @@ def install() -> None:
         wrap(loader, "create_module", _load)
     if host.SETTING.get("watches_inputs"):
         sys.addaudithook(_audit)
+    if host.SETTING.get("resumes"):
+        listen()

@@ -27,7 +27,8 @@ def main() -> None:
     path, pid = Path(sys.argv[0]), os.getpid()
     sys.path[0] = str(path.parent)
     machine = {"python": platform.python_version(), "platform": f"{sys.platform}/{platform.machine()}"}
-    host.tell("hello", body=machine | {"packages": packages(), "folder": _text(path.parent)})
+    folders = {"folder": _text(path.parent), "working": _text(Path.cwd())}
+    host.tell("hello", body=machine | folders | {"packages": packages()})
     contents.homes[:] = str(path.parent), str(Path.cwd())
     here.strand = Strand(MAIN)
     install()

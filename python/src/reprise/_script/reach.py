@@ -18,7 +18,7 @@ from typing import Any
 
 from . import generators, host
 from .contents import contents, portable, symbols
-from .fingerprints import is_own_module
+from .fingerprints import is_instance, is_own_module
 
 ARGUMENT, _CODE = "argument ", "code"
 
@@ -54,9 +54,14 @@ class Reach:
     ) -> None:
         """``for_pool`` only finds the generators that tasks share. It passes over large data, and cached constants."""
         self._for_pool = for_pool
+        self.again = functools.partial(Reach, function, args, keywords)
         self.parts: dict[str, str] = {}
         """Has a hash of the code, and of each argument and variable. A generator's state is no part of it."""
         self.values: dict[str, Any] = {}
+        self.owners: dict[str, tuple[Any, str]] = {}
+        """Has the scope, cell or class of each part that is a variable, and its name there."""
+        self.shared: set[int] = set()
+        """Has the ids of the objects that were met more than once."""
         self.generators: dict[str, Any] = {}
         """Each key begins with that of the part in which it was met."""
         self.symbols: dict[Any, str] = {}
@@ -69,20 +74,24 @@ class Reach:
         """Has the libraries' variables that the code names."""
         self.logs: list[Any] = []
         """Has the files that are open for appending."""
+        self.databases: list[str] = []
+        """Has the files of its connections to SQLite."""
         self.words: set[str] = set()
         """The names and texts in the code."""
         self.hidden = ""
         """Names something that could be seen only in part, if there is any."""
         given = (*enumerate(args, 1), *(keywords or {}).items())
-        self._pending = deque((f"{ARGUMENT}{name}", each) for name, each in given)
-        self._pending.append((_CODE if type(function) is FunctionType else "self", function))
+        self._pending: deque[tuple[str, Any, tuple[Any, str] | None]] = deque()
+        self._pending += ((f"{ARGUMENT}{name}", each, None) for name, each in given)
+        self._pending.append((_CODE if type(function) is FunctionType else "self", function, None))
         self._variables: set[tuple[int, str]] = set()
         self._seen: dict[int, tuple[bytes, Any]] = {}
         while self._pending:
-            self._part, value = self._pending.popleft()
+            self._part, value, owner = self._pending.popleft()
             if self._part != _CODE:
                 self._part += f" {len(self.parts)}" if self._part in self.parts else ""
                 self.values[self._part] = value
+                self.owners |= {self._part: owner} if owner else {}
             self._met = 0
             self.parts[self._part] = _hash(self.parts.get(self._part, "").encode(), self._walk(value)).hex()[:20]
         self._seen.clear()
@@ -90,13 +99,16 @@ class Reach:
     def _variable(self, owner: object, owner_name: str, name: str, value: Any) -> None:
         if (id(owner), name) not in self._variables:
             self._variables.add((id(owner), name))
-            self._pending.append((_CODE if issubclass(type(value), _CODE_TYPES) else f"{owner_name}.{name}", value))
+            part = _CODE if issubclass(type(value), _CODE_TYPES) else f"{owner_name}.{name}"
+            self._pending.append((part, value, None if isinstance(owner, FunctionType) else (owner, name)))
 
     def _walk(self, value: Any) -> bytes:
         kind = type(value)
         if kind in _PLAIN or kind is str:
             return marshal.dumps(portable(value) if kind is str else value, 2)
-        if id(value) not in self._seen:
+        if id(value) in self._seen:
+            self.shared.add(id(value))
+        else:
             self._seen[id(value)] = b"within %d" % self._met, value  # The value is kept, so that no other gets its id.
             self._met += 1
             try:
@@ -133,6 +145,8 @@ class Reach:
             return [self._walk(self._class(value))]
         if isinstance(value, io.IOBase):
             self._file(value)
+        elif is_instance(value, "sqlite3", "Connection", "Cursor"):
+            return [self._walk(self._database(value))]
         for symbol in symbols(value):
             self.symbols.setdefault(symbol, f"parameter {len(self.symbols)}")
         return [self._walk(kind), self._walk(self._generator(value) or contents(value))]
@@ -145,6 +159,21 @@ class Reach:
             self.logs.append(file)
         else:
             self.positions[self._part] = self.positions.get(self._part), file.tell()
+
+    def _database(self, value: Any) -> object:
+        """What a connection has committed is in its file, unless that has a write-ahead log."""
+        if is_instance(value, "sqlite3", "Cursor"):
+            if value.description:
+                raise ValueError("it may have rows left")
+            return value.connection
+        (cursor := value.cursor()).row_factory = None
+        paths = [path for _, _, path in cursor.execute("pragma database_list")]
+        if not all(paths):
+            raise ValueError("it has tables in memory")
+        self.databases += paths
+        if value.in_transaction or cursor.execute("pragma journal_mode").fetchone() == ("wal",):
+            self.positions[self._part] = self.positions.get(self._part), value.total_changes
+        return paths
 
     def _unordered(self, values: Any) -> list[bytes]:
         """The order of a set of objects follows their addresses, and so cannot name their generators."""

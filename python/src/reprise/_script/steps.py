@@ -13,7 +13,7 @@ from io import BytesIO
 from typing import IO, Any
 
 from .._wire import Json
-from . import format2, generators, host, outside, results, writes
+from . import changes, format2, generators, host, outside, results, writes
 from .fingerprints import fingerprint
 from .output import printing_as
 from .reach import ARGUMENT, Reach
@@ -37,11 +37,11 @@ def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[s
         difference, what = call.differs_from_recorded(saved.answer), f"Step {call.name} runs again"
     if difference:
         host.tell("note", name=f"{what}, as {difference}.")
-        return call.compute()
+        return call.compute(wrote=saved.answer.get("wrote", ()))
     if name := writes.lacking(saved.answer.get("wrote", ())):
         host.tell("note", name=f"Step {call.name} runs again, as {name} is not as it left it.")
-    if name or call.lacks_changes(saved.answer):
-        return call.compute(saved)
+    if name or not call.repeats_changes(saved.answer):
+        return call.compute(saved, saved.answer.get("wrote", ()))
     return call.take(call.ask(takes=True))
 
 
@@ -49,11 +49,13 @@ class _Call:
     """Its entry's answer has:
 
     - ``parts``, as in Reach, and what became of those that it ``changed``;
+    - ``put``, the changes themselves, if a resume can make them without the call;
     - ``drew``, the keys of the generators that it changed, and hashes of the states in which it found them: ``given``
       for those of its arguments, and ``chance`` for all;
     - ``holds``, the keys of the generators that are in its result;
     - ``wrote``, its changes of files;
     - ``used``, what it took from a helper's machine, and what its ``caches`` held there;
+    - ``strand``, its own, if it raised an exception;
     - ``again``, the reason why it can never be skipped;
     - ``value``, unless that is in a file: its result or what it ``raised``, its generators' states, and what it wrote.
     """
@@ -102,6 +104,8 @@ class _Call:
             return "it raised an exception there"
         if "changed" in saved:
             return f"it changes {_named(saved['changed'])}"
+        if self._reach.databases:
+            return "it has a connection to a database"
         if difference := self._differs(saved):
             return difference
         if self._chance(sorted({*self._reach.generators, *saved.get("drew", ())})) != saved.get("chance", ""):
@@ -113,8 +117,13 @@ class _Call:
         thing = outside.difference(saved["used"])
         return thing and f"the {thing} differs"
 
-    def lacks_changes(self, saved: Json) -> bool:
-        return any(self._reach.parts.get(key) != last for key, last in saved.get("changed", {}).items())
+    def repeats_changes(self, saved: Json) -> bool:
+        """Leaves the script's variables as the saved call did, and says whether it could."""
+        changed, parts = saved.get("changed", {}), self._reach.parts
+        if all(parts.get(key) == last for key, last in changed.items()):
+            return True
+        is_same = "put" in saved and parts == saved["parts"] and threading.active_count() == 1
+        return is_same and changes.repeat(self._reach, saved["put"], parts | changed)
 
     def take(self, saved: host.Asked, *, has_run: bool = False) -> Any:
         if saved.stored is None:
@@ -132,32 +141,40 @@ class _Call:
             raise error
         return result
 
-    def compute(self, saved: host.Asked | None = None) -> Any:
-        """A call that is known to be the ``saved`` one, and makes the same changes again, has the saved result."""
+    def compute(self, saved: host.Asked | None = None, wrote: Iterable[Json] = ()) -> Any:
+        """A call that is known to be the ``saved`` one, and makes the same changes again, has the saved result.
+
+        ``wrote`` has the changes of files from the time before.
+        """
         before = {key: generators.state(each) for key, each in self._generators.items()}
         helps, is_alone = host.SETTING.get("helps"), threading.active_count() == 1
         digests = {key: generators.digest(each) for key, each in self._generators.items()} if helps else {}
-        traces = Traces(self._reach)
+        traces, holdings = Traces(self._reach), changes.Holdings(self._reach) if is_alone else None
         try:
             with (
                 printing_as(self._strand),
                 outside.watched() as used,
-                writes.watched(self._strand, self._reach.logs) as watch,
+                writes.watched(self._strand, self._reach.logs, self._reach.databases, wrote) as watch,
             ):
                 held, raised = [self._function(*self._args, **self._keywords)], None
         except Exception as error:
             held, raised = [results.links_of(error)], error
         is_alone = is_alone and threading.active_count() == 1
-        answer, states = self._effects(before, traces, is_alone=is_alone)
+        answer, states = self._effects(before, traces, holdings if is_alone else None)
+        del traces, holdings
         wrote, kept = watch.effects(is_alone=is_alone and not _is_child())
         answer |= {"wrote": wrote} if wrote else {}
-        if saved and all(saved.answer.get(key) == answer.get(key) for key in ("changed", "wrote")):
+        if (
+            saved
+            and saved.answer.get("changed") == answer.get("changed")
+            and writes.are_alike(saved.answer.get("wrote", ()), wrote)
+        ):
             return self.take(saved, has_run=True)
         if raised is not None:
             with suppress(Exception):  # A resume runs the step again if its exception cannot be made again.
                 if _text_of(pickle.loads(pickle.dumps(held[0]))) == _text_of(held[0]):
                     lines = "".join(traceback.format_exception(raised))[-4096:].encode(errors="replace").decode()
-                    self._save(held, (states, kept), answer | {"raised": lines})
+                    self._save(held, (states, kept), answer | {"raised": lines, "strand": self._strand})
             raise raised
         if helps:
             keys = sorted({*self._reach.generators, *states})
@@ -166,12 +183,16 @@ class _Call:
                 "caches": self._reach.caches,
                 "chance": _joined(digests.get(key, b"") for key in keys),
             }
-        if why := answer.get("again") or ("changed" in answer and f"it changes {_named(answer['changed'])}"):
+        changed = () if "put" in answer else answer.get("changed")
+        if why := answer.get("again") or (changed and f"it changes {_named(changed)}"):
             host.tell("note", name=f"A resume would run step {self.name} again, as {why}.")
         return self._save(held, (states, kept), answer)
 
-    def _effects(self, before: Mapping[str, bytes], traces: Traces, *, is_alone: bool) -> tuple[Json, dict[str, bytes]]:
-        first, last = self._reach, Reach(self._function, self._args, self._keywords)
+    def _effects(
+        self, before: Mapping[str, bytes], traces: Traces, holdings: changes.Holdings | None
+    ) -> tuple[Json, dict[str, bytes]]:
+        """There are ``holdings`` if no other thread has run meanwhile."""
+        first, last = self._reach, self._reach.again()
         self._generators = generators.of_libraries() | first.generators
         states = {key: generators.state(each) for key, each in self._generators.items()}
         states = {key: state for key, state in states.items() if state != before.get(key)}
@@ -179,10 +200,14 @@ class _Call:
         if not set(map(id, last.generators.values())) <= set(map(id, self._generators.values())):
             again = "it makes a generator that later calls may draw from"
         drawn = states.keys() & before.keys()
-        if drawn and not is_alone and "random" not in first.words and drawn.isdisjoint(first.generators):
+        if drawn and not holdings and "random" not in first.words and drawn.isdisjoint(first.generators):
             again = "another thread may have drawn from a generator that it could reach"
-        changed = dict.fromkeys(traces.changes(Traces(last)), "otherwise") | _changes(first.parts, last.parts)
+        later, hashes = Traces(last), _changes(first.parts, last.parts)
+        unseen = {*traces.changes(later), *(set(traces.moves(later)) - hashes.keys())}
+        changed = dict.fromkeys(sorted(unseen), "otherwise") | hashes
         answer = {"parts": first.parts, "changed": changed, "given": self._given, "drew": [*states], "again": again}
+        if holdings and hashes and not unseen and not again:
+            answer["put"] = holdings.since(last, traces.ids())
         return {key: each for key, each in answer.items() if each}, states
 
     def _save(self, held: list[Any], effects: tuple[Any, ...], answer: Json) -> Any:

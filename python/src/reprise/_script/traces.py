@@ -15,7 +15,7 @@ from typing import Any
 from .fingerprints import is_own_module
 from .reach import Reach
 
-_ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
+ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _HOLDERS = (list, tuple, dict, set, frozenset, deque, SimpleNamespace, Namespace, partial, MethodType)
 
 # Libraries keep these where no variable of the script shows them.
@@ -45,17 +45,24 @@ class Traces:
             self._objects[name] = [value, *(value if isinstance(value, list) else ())]
             table = vars(value)["_data"] if value is os.environ else value
             if isinstance(table, dict):
-                self._marks[name] = {key: each if type(each) in _ATOMS else id(each) for key, each in dict.items(table)}
+                self._marks[name] = {key: each if type(each) in ATOMS else id(each) for key, each in dict.items(table)}
         self._settings = {}
         for module, read in _SETTINGS.items():
             with suppress(Exception):  # It is not loaded, or is of another version.
                 self._settings[module] = repr(read(sys.modules[module]))
 
-    def changes(self, later: "Traces") -> Iterator[str]:
+    def ids(self) -> set[int]:
+        return {id(each) for objects in self._objects.values() for each in objects}
+
+    def moves(self, later: "Traces") -> Iterator[str]:
+        """Names the variables that hold other objects."""
         for name, objects in self._objects.items():
             others = later._objects.get(name, [])
             if len(objects) != len(others) or not all(map(operator.is_, objects, others)):
                 yield name
+
+    def changes(self, later: "Traces") -> Iterator[str]:
+        """Names the caches, open files and settings that have changed."""
         yield from (name for name, mark in self._marks.items() if later._marks.get(name) != mark)
         for module, setting in later._settings.items():
             if self._settings.get(module, "[]" if module in _LISTS else setting) != setting:
@@ -63,7 +70,7 @@ class Traces:
 
 
 @cache
-def _is_holder(kind: type) -> bool:
+def is_holder(kind: type) -> bool:
     return issubclass(kind, _HOLDERS) or is_own_module(kind.__module__)
 
 
@@ -72,11 +79,11 @@ def _objects_in(value: object, seen: set[int]) -> Iterator[object]:
     pending = [value]
     while pending:
         kind: Any = type(each := pending.pop())
-        if kind in _ATOMS or (kind.__module__ == "numpy" and issubclass(kind, sys.modules["numpy"].number)):
+        if kind in ATOMS or (kind.__module__ == "numpy" and issubclass(kind, sys.modules["numpy"].number)):
             continue
         if kind is not tuple:
             yield each
-        if id(each) not in seen and _is_holder(kind) and not issubclass(kind, type):
+        if id(each) not in seen and is_holder(kind) and not issubclass(kind, type):
             seen.add(id(each))
-            if not _ATOMS.issuperset(map(type, held := gc.get_referents(each))):
+            if not ATOMS.issuperset(map(type, held := gc.get_referents(each))):
                 pending += held

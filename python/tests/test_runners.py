@@ -462,3 +462,22 @@ def test_an_item_turns_a_switch_off_however_it_is_declared_or_else_fails(grid, t
         expected = [[True, True, False, None], [False, False, True, [-1e-05, 2]], None]
         assert sweep.results(PATIENCE_S, check=False) == expected
         assert [run.args for run in sweep.runs()[:2]] == [on, off]
+
+
+TWO_PARSERS = """
+import argparse, reprise
+parser = argparse.ArgumentParser()
+parser.add_argument("--readout", action="store_true")
+parser.add_argument("--readout-correction", action=argparse.BooleanOptionalAction, default=True)
+parser.add_argument("--noise", action="store_true")
+given, rest = parser.parse_known_args()
+reprise.set_result([given.readout_correction, rest, parser.parse_known_intermixed_args()[1]])
+"""
+
+
+def test_an_items_false_touches_no_other_option_or_word(grid, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", grid.environment["PATH"])
+    (script := tmp_path / "parsers.py").write_text(TWO_PARSERS)
+    with researcher(grid, "parser") as client:
+        sweep = client.map(script, [{"readout": False}, {"no_noise": True}])
+        assert sweep.results(PATIENCE_S) == [[True, [], []], [True, ["--no-noise"], ["--no-noise"]]]

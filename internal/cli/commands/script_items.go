@@ -21,7 +21,7 @@ func scriptItem(item format.Object) format.Object {
 		case text == "null":
 			isPlain = false
 		case text == "false":
-			words, isPlain = append(words, "--no-"+name), false
+			words, isPlain = append(words, record.OffWord(name)), false
 		case text == "true":
 			words = append(words, "--"+name)
 		case json.Unmarshal(value, &listed) == nil:

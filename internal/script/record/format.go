@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +43,8 @@ type Manifest struct {
 	Main  string   `json:"main"`
 	Args  []string `json:"args,omitempty"`
 	Files []File   `json:"files"`
+	// Off has those of Args that stand for an item's false.
+	Off []string `json:"off,omitempty"`
 	// Folders names the inputs that are folders.
 	Folders []string `json:"folders,omitempty"`
 	// Threads is how many BLAS, OpenMP and Qiskit may each use.
@@ -102,7 +106,13 @@ func ManifestOf(spec *reprisev1.JobSpec) *Manifest {
 	}
 	var item []string
 	rest, _ = cutMember(rest, `,"`+ItemKey+`":`, &item)
-	rest, _ = cutMember(rest, `,"`+ValuesKey+`":`, new(json.RawMessage))
+	var values map[string]json.RawMessage
+	rest, _ = cutMember(rest, `,"`+ValuesKey+`":`, &values)
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if string(values[name]) == "false" {
+			m.Off = append(m.Off, OffWord(name))
+		}
+	}
 	if m.Args = append(m.Args, item...); strings.HasPrefix(rest, ",") {
 		m.Given = "{" + rest[1:]
 	}
@@ -116,6 +126,9 @@ const (
 	// ValuesKey has the item as it was given, for searches and tables, if the words do not show it.
 	ValuesKey = "item"
 )
+
+// OffWord returns the word by which an item's false reaches a script.
+func OffWord(name string) string { return "--no-" + strings.ReplaceAll(name, "_", "-") }
 
 // cutMember reads no further than the value that follows a head, since results may have megabytes, or NaN.
 func cutMember(text, head string, value any) (rest string, found bool) {

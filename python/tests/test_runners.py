@@ -452,7 +452,7 @@ reprise.set_result([given.mitigate, given.fast, given.cache, given.w])
 """
 
 
-def test_an_item_turns_a_switch_off_however_it_is_declared_or_else_fails(grid, tmp_path, monkeypatch):
+def test_an_item_turns_a_switch_off_however_it_is_declared_or_else_fails(grid, runner, tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", grid.environment["PATH"])
     (script := tmp_path / "switches.py").write_text(SWITCHES)
     on = {"mitigate": True, "fast": True, "no_cache": True, "w": None}
@@ -475,7 +475,7 @@ reprise.set_result([given.readout_correction, rest, parser.parse_known_intermixe
 """
 
 
-def test_an_items_false_touches_no_other_option_or_word(grid, tmp_path, monkeypatch):
+def test_an_items_false_touches_no_other_option_or_word(grid, runner, tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", grid.environment["PATH"])
     (script := tmp_path / "parsers.py").write_text(TWO_PARSERS)
     with researcher(grid, "parser") as client:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -21,6 +22,9 @@ func Continue(ctx context.Context, api *client.Client, r *record.Record, o Rerun
 		return nil, nil, err
 	}
 	b.Manifest.Continues = r.Job.Id
+	if b.Manifest.ComparesNeeds = r.Manifest.ComparesNeeds; b.Manifest.Format < 3 && (o.Program != "" || !slices.Equal(b.Manifest.Args, r.Manifest.Args)) {
+		b.Manifest.ComparesNeeds = true
+	}
 	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: cmp.Or(r.Job.AskedProject, r.Job.Spec.Project), Seed: record.SeedOf(r.Job), Tags: r.Job.Spec.Tags})
 	return job, b, err
 }

@@ -56,14 +56,14 @@ func (in *incarnation) joinRecords(ctx context.Context, own *record.Record) (*re
 	job, err := in.api.Job(ctx, own.Manifest.Helps.Job)
 	if err != nil {
 		return nil, err
-	}
-	// An earlier format cannot show that a helper's work is the same, so that job computes it all.
-	if helped := record.ManifestOf(job.Spec); client.Final(job.State) || helped != nil && helped.Format < 3 {
+	} else if client.Final(job.State) {
 		return nil, errHelped
 	}
 	joined, err := record.Read(ctx, in.api, job, in.job.StartEpoch)
 	if err != nil {
 		return nil, err
+	} else if joined.Manifest.Format < 3 { // It cannot show that a helper's work is the same, so that job computes it all.
+		return nil, errHelped
 	}
 	ownFiles, fetchOthers := map[string]bool{}, joined.Fetch
 	for i := range own.Entries {

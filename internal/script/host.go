@@ -210,7 +210,7 @@ func (h *host) setting() any {
 	}
 	return map[string]any{
 		"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format,
-		"off": h.record.Manifest.Off, "resumes": len(h.record.Entries) > 0, "helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
+		"compares_needs": h.record.Manifest.ComparesNeeds, "off": h.record.Manifest.Off, "resumes": len(h.record.Entries) > 0, "helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
 	}
 }
 
@@ -424,7 +424,7 @@ func (h *host) hear(asked *request) error {
 		if err := json.Unmarshal(asked.Body, &here); err != nil {
 			return errors.Join(errors.New("the script's client cannot be understood"), err)
 		}
-		if h.began = true; h.greet != nil {
+		if here.Format, h.began = h.record.Manifest.Format, true; h.greet != nil {
 			h.greet(here)
 		}
 		if changes := changesSince(h.record.Environments, here); changes != nil {

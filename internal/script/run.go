@@ -164,6 +164,9 @@ func (in *incarnation) newHost(ctx context.Context, r *record.Record) (*host, *a
 
 // lead runs the job's own script.
 func (in *incarnation) lead(ctx context.Context, r *record.Record, b *Bundle) (end record.End, err error) {
+	if r.Manifest.Hosted && r.Manifest.Continues == 0 && len(r.Environments) == 0 {
+		r.Manifest.Format = record.Version // It has no record to fit, though an earlier release may have submitted its schedule.
+	}
 	if b == nil {
 		commands := 0
 		for _, e := range r.Entries {

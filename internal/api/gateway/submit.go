@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // Submit compiles a program and returns its job, admitted or refused.
@@ -86,6 +87,10 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		compiledUnder, sameProgram := rules.Latest(), bytes.Equal(job.ProgramHash, p.hash)
 		if !sameProgram {
 			compiledUnder, sameProgram = g.programs.rulesOf(ctx, req.Filename, req.Source, job.ProgramHash)
+		}
+		if record.IsRepeatOf(req, job.Spec) { // Its program is the client's own, and no part of what the user asks.
+			submit, sameProgram = proto.CloneOf(submit), true
+			submit.Spec.ArgsJson = job.Spec.ArgsJson
 		}
 		err = sameSubmission(submit, job, compiledUnder, sameProgram)
 	}

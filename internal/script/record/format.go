@@ -55,6 +55,8 @@ type Manifest struct {
 	Hosted bool `json:"hosted,omitempty"`
 	// Continues is the job whose answers this one borrows for as long as it asks the same.
 	Continues uint64 `json:"continues,omitempty"`
+	// ComparesNeeds is for a changed continuation in format 2, whose record has no session's needs. One that has any then borrows nothing.
+	ComparesNeeds bool `json:"compares_needs,omitempty"`
 	// Helps is set for a helper, which has no Files of its own.
 	Helps *Share `json:"helps,omitempty"`
 	// Planned says that the job starts only once the files have arrived.
@@ -164,6 +166,8 @@ type Environment struct {
 	// Folder is where the script lay, and Working is its first working folder. Format 2 lacks the latter.
 	Folder  string `json:"folder"`
 	Working string `json:"working,omitempty"`
+	// Format is that of the record, which is later than the manifest's if a later release was the first to run the script.
+	Format int `json:"format,omitempty"`
 }
 
 // MainStrand is the script's main thread. A thread, a pool's task or a step is named after the strand that started it.

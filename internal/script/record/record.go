@@ -110,7 +110,11 @@ func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
 	case StateName:
 		return appendJSON(&r.States, text)
 	case EnvironmentName:
-		return appendJSON(&r.Environments, text)
+		err := appendJSON(&r.Environments, text)
+		if r.Manifest.Format = max(r.Manifest.Format, r.Environments[0].Format); r.Manifest.Format > Version {
+			return fmt.Errorf("it has format %d, and this build reads up to %d; use a later release", r.Manifest.Format, Version)
+		}
+		return err
 	case EntryName:
 		err := appendJSON(&r.Entries, text)
 		r.Entries[len(r.Entries)-1].Elapsed = r.elapsed

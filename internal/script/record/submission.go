@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,21 @@ var programFiles = []string{"script.star", "session.star", "windows.star", "swee
 // Planned reports whether a job is an array or a schedule, or waits for others.
 func Planned(spec *reprisev1.JobSpec) bool {
 	return spec.GetArray() != nil || spec.GetSchedule() != nil || len(spec.GetAfter()) > 0
+}
+
+// IsRepeatOf reports whether a request has the script, files and arguments of a job that another release may have packed.
+func IsRepeatOf(request *reprisev1.SubmitRequest, job *reprisev1.JobSpec) bool {
+	asked, had := ManifestOf(request.Spec), ManifestOf(job)
+	if asked == nil || had == nil || request.Filename != programFiles[0] {
+		return false
+	}
+	if asked.Format = had.Format; had.Format < 3 {
+		asked.Folders = nil
+		for i := range asked.Files {
+			asked.Files[i].Executable = false
+		}
+	}
+	return reflect.DeepEqual(asked, had)
 }
 
 // Submission returns the request for a script's job.

@@ -90,7 +90,7 @@ class ScriptClient(Client):
 def _identity(args: Json) -> Json:
     """Only the choice of devices bears on a session's outcomes. A stated time is often read from the clock."""
     identity: Json = {"devices": [each["device"] for each in args.get("together", [args])]}
-    if host.FORMAT >= 3 and (needs := (args.get("queue") or {}).get("needs")):
+    if (host.FORMAT >= 3 or host.SETTING["compares_needs"]) and (needs := (args.get("queue") or {}).get("needs")):
         identity["needs"] = needs
     return identity
 

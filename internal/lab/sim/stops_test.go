@@ -186,6 +186,22 @@ func TestPromisesHoldThroughALongStop(t *testing.T) {
 	}
 }
 
+// Clocks that a power cut has reset say nothing of how long it lasted.
+func TestNoWindowRunsLateAfterAStartWithClocksThatAreBehind(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []time.Duration{10 * time.Second, 10 * time.Minute} {
+		w := cast(0, map[time.Duration]string{500: "queues"})
+		w.net.After(time.Second, func() {
+			_, restore := w.powerCut()
+			w.setClocks(-year, w.machines())
+			w.calm, w.clocks.skipped = false, stop
+			restore()
+			w.net.After(3*time.Second, func() { w.setClocks(stop, w.machines()) })
+		})
+		mustKeepPromises(t, w)
+	}
+}
+
 // The planted bug is an agent that is not told of the doubt.
 func TestAWindowThatRunsLateIsNoticed(t *testing.T) {
 	t.Parallel()

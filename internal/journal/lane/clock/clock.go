@@ -32,6 +32,9 @@ const (
 	unsealedRun = 2 * logbook.IdleEpoch
 	// tieBreakWait is how long a start waits for more clocks, while those that it has heard disagree.
 	tieBreakWait = 10 * time.Second
+	// settingWait is how long a start keeps devices idle while the clocks are behind its last seal. They say nothing of how long the stop was,
+	// and a time service usually sets them by then. It ends, since the seal may be what is wrong.
+	settingWait = 30 * time.Second
 	// vouchedFor is how far past an operator's word clocks are still believed.
 	vouchedFor = time.Minute
 )
@@ -96,6 +99,8 @@ type helm struct {
 	// steered says that it has set the time, and behind that it has been waiting to jump since that uptime.
 	steered, behind bool
 	behindSince     time.Duration
+	// steeredSince is the uptime at which it first set the time.
+	steeredSince time.Duration
 	// tiedSince is the uptime at which a start first found the clocks to disagree, or 0.
 	tiedSince time.Duration
 }
@@ -126,10 +131,13 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 		} else if stop := time.Duration(h.now(uptime) - last); stop < 0 || stop > h.leeway {
 			h.set(last+model.Time(unsealedRun), uptime)
 		}
-		// The doubt ends below, unless the clocks are ahead, or one of a bare majority is.
+		// The doubt ends below, unless the clocks are wrong, or one of a bare majority is ahead.
 		h.doubted = last != 0
 	default:
 		return 0, false
+	}
+	if !h.steered {
+		h.steeredSince = uptime
 	}
 	now := h.now(uptime)
 	gap := time.Duration(wall.nearest(now) - now)
@@ -144,11 +152,13 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	}
 	// Clocks that were disbelieved at a start are followed as soon as they are set right.
 	disbelieved := h.leeway >= briefStop && time.Duration(wall.nearest(now)-now) > h.leeway
-	if wall.known && time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {
-		h.leeway = clockTolerance
-	}
-	if wall.known && time.Duration(wall.most-now) <= handoverLeeway {
-		h.doubted = false
+	if h.doubted && wall.known && time.Duration(now-wall.most) > handoverLeeway && uptime < h.steeredSince+settingWait {
+		h.leeway = min(h.leeway, briefStop)
+	} else if wall.known {
+		if time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {
+			h.leeway = clockTolerance
+		}
+		h.doubted = h.doubted && time.Duration(wall.most-now) > handoverLeeway
 	}
 	h.steered = true
 	h.set(max(now, last+1), uptime)

@@ -56,13 +56,13 @@ A second model has [disks from before several changes](repair.md#nodes-that-retu
 - **The product does what the model assumes.** It begins again on the first word from any run, on a declared loss, on other members and on each step of an absence, and dates testimony as it does reports. The model shares only `tally` with it, so the plays in `census_test.go` must hold the rest.
 - **No start was found to hang.** `TestALaneStartsAfterAStopAtAnyStepOfAChange` stops some or all replicas while a lane grows, shrinks, moves or replaces a dead one, also beside a full disk. A lane asks for `cluster lost` only while its leader still lists the dead one. A peer that restarts every 30 ms holds up nobody.
   By the rule, a newcomer whose promotion is in the best log is waited for too, though that may be uncommitted.
-- **One forgetful witness is safe,** since an end lies with two and all must answer. It uses up the specification's one stale witness, so a wiped one beside a rolled-back one is no longer refused. The simulator again demands a start without an operator there.
+- **One forgetful witness is safe,** since an end lies with two and all must answer. A wiped worker beside a rolled-back witness [is refused](bugs/witnesses-forgot-together.md).
 - **The change to the count of moves stands.** The test's bound is as it was, and only moves by choice wait longer, not the election after a crash.
 
 ## The rules of a start
 
 A replica cannot tell that its disk is old. So after every start it ignores elections until enough peers have reported their logs. It then votes only in later terms, and only for a log
-as good as the best reported, and it campaigns once its own is that good. It asks all over again whenever it learns of a restart, a loss, an absence or new members. While a replica is being
+as good as the best reported, and it campaigns once its own is that good. A voter that does not answer in 300 ms is asked through the other replicas. It asks all over again whenever it learns of a restart, a loss, an absence or new members. While a replica is being
 promoted or removed, the table applies to both the old voters and the new.
 
 | Situation | Needed |
@@ -90,7 +90,7 @@ until a replica restarts or hears from it.
 | Earlier records of the newest segment, or a snapshot | The log is cut, or the lane starts empty, and it is stale until it has caught up. A sole replica needs `--accept-loss`. |
 | An older entry | It is fetched from a peer into a patch file. If no peer has it and it is not committed, the replica is stale after 1 s. |
 | A sector of the newest segment or a snapshot fails three reads | It counts as damaged. Any other error in reading them stops the start. |
-| The best log after a start is on a disk that takes no writes | After 1 s, the others copy its last entries. Those replace a conflicting tail only if that log ends in a later term. If it cannot be read either, it is stale. |
+| The best log after a start is on a disk that takes no writes | After 1 s, the others copy its last entries, also from its memory. Those replace a conflicting tail only if that log ends in a later term. If it cannot be read either, it is stale. |
 | A write or sync fails | Nothing is confirmed, and it is tried in a new segment every 100 ms. |
 
 A leader proposes no entry that its ledger would refuse. It gives up its term, and reports why.

@@ -12,13 +12,15 @@ program the same files, clocks and messages, and demand different things of it. 
 | A copy of the right to found | [Running a cluster](../docs/operations.md#founding) | `TestACopyOfTheRightFoundsNothingWhereNoTraceIsLeft` |
 | Folders from before a recovery | [When something breaks](../docs/recovery.md#going-back-to-copies-of-the-folders) | `TestReplacedFoldersStopServingForGoodOnceAnythingShowsTheRecovery` |
 | A machine that never returns | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAMajorityGoesOnUnaidedAfterAPowerCutTakesAMachine` |
+| A false word of a loss | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAFalseWordOfALossCostsEntriesOnlyBesideAStaleDisk` |
+| The end of an absence | [Lost machines](lost-machines.md#absences) | `TestAbsentReplicaStandsInAndIsThenWaitedFor`, `TestAnAbsenceThatCannotEndNamesTheCommandThatEndsIt` |
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
 | A missed revocation | [Running a cluster](../docs/operations.md#let-people-in) | `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
 
-The second and fourth tests demand the limit. The others demand its opposite, and are marked as expected to fail.
+The tests of one copy, replaced folders, a false word and an absence demand the limit. The others demand its opposite, and are marked as expected to fail.
 
 ## A copy of a whole cluster
 
@@ -60,6 +62,20 @@ Going on is right in the first and loses an input in the second. A witness would
 
 **The proof covers odd numbers only.** Four or six replicas satisfy the inequality with one unheard, and [go on unaided](even-lanes.md).
 A machine whose [absence](lost-machines.md#absences) was saved before the stop holds up nobody.
+
+## A false word of a loss
+
+`cluster lost` exists to tell the two runs above apart, since no node can. If it is given in the second, the nodes have the disks, messages and command of the first, where they must go on.
+They refuse it only where the runs differ: some replica hears the node, even through another, or a witness saw a commit that their logs lack. So at most about the last second is lost while a witness has run on.
+
+## The end of an absence
+
+Let A be absent, and let the lane go on with A and B once some set S of other nodes has saved the end, while C is silent. In one run that happens, A falls silent, and B and all of S are put back to copies from before.
+In the other, A has been dead all along, and B and S merely restart. C and every other node see the same, if they were cut off meanwhile. The second run must serve, as that is what an absence is for. So the first loses what A and B committed.
+
+Hence, whatever the rule, an entry is lost if B and one whole set that can end an absence go back together. Asking for more witnesses only moves the bound, and makes more returns wait. The lane asks for two, on different machines.
+
+With three machines, S can only lie on B's own, once C's has failed and A's may fall silent. One image would then lose entries. So if a machine of three fails while another is absent, the lane waits for it or for `cluster lost`, even when the absent one returns.
 
 ## Two clocks
 

@@ -25,7 +25,7 @@ None but the last was built, so the verdicts are arguments and not measurements.
 
 After 1 s of silence the leader names the silent voters and two or three witnesses outside the lane. Every replica that learns of it
 takes no Raft message from those voters, and sends them only heartbeats. Once all other voters and the witnesses have saved it, and a later
-entry is committed, it is *settled*. A census then needs only the other voters and each witness's word that the absence has not begun to end.
+entry is committed, it is *settled*. A voter whose disk is stuck need only know of it, if those who have saved it are a majority. A census then needs only the other voters and each witness's word that the absence has not begun to end.
 When an absent voter is heard, it stays shunned until the end has been saved by all other voters, or by two witnesses.
 
 **Why a census may leave A out.** Let P be any promise (an entry, a vote or a term) of a majority, made with the help of a run of B that has ended.
@@ -33,11 +33,11 @@ When an absent voter is heard, it stays shunned until the end has been saved by 
 1. If that majority did not include A, it lies among the voters that the census hears, and one of its members is not stale.
 2. If it included A before all shunned A, then P precedes the entry whose commit settled the absence. That commit was by a majority without A, so case 1 covers P too.
 3. Otherwise some replica dealt with A after the settling, and the end had been saved first. If by all other voters, one that is not stale
-   reports it. If by two witnesses, one that is not stale does: the census hears all of them, and takes one that has forgotten the absence for the stale one.
+   reports it. If by two witnesses, one that is not stale does: the census hears all of them. It lets one have forgotten the absence, but a worker only if the others have run since they learnt of it.
 4. No replica deals with A from forgetfulness. Its census hears a sound voter that holds the absence, and it is not proven until it has saved that.
 5. The voters cannot change meanwhile: a leader ends the absence first. Otherwise C might hold a change that it does not know to be committed, after which A and B commit under the new members.
 
-So the fault model grows by one clause: at most one of an absence's witnesses is rolled back. It matters only if a replica's disk is
+So the fault model grows by one clause: at most one of an absence's witnesses is rolled back, and no two share a machine with some of the voters. [No rule does without such a clause.](limits.md#the-end-of-an-absence) It matters only if a replica's disk is
 stale too, after A came back in C's place and left again. `TestAbsentReplicaStandsInAndIsThenWaitedFor` plays that, and loses entries once all witnesses are rolled back as well.
 
 **The price.** If A returns just as C fails, and two witnesses are out of reach, the lane waits, where it used to go on. With two workers

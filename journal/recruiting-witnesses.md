@@ -26,4 +26,4 @@ Nothing new is stored, and no rule of a census or an absence changes. More witne
 
 - A witness stays one while it keeps its folder, so each failure of one can add another. Each sends at most 14 small messages a second.
 - A recruit knows nothing for the first 4 s of a new cluster.
-- An absence still takes the first three that answer, whatever their machines.
+- Recruits are spread by zone, and not by machine. An absence [takes one from each machine](bugs/witnesses-forgot-together.md), so there is none if all share a replica's.

@@ -108,8 +108,8 @@ false alarm above, and is undone.
 | the log does not sync | 56 | 7 |
 | votes are allowed in the floor's term | 0 | 0, until we wrote one |
 
-Random faults seldom line up a stale disk with a dead leader, so the directed tests carry the weight. No test yet
-exercises a vote that outlives 2.5 s.
+Random faults seldom line up a stale disk with a dead leader, so the directed tests carry the weight.
+`TestAVoteDoesNotOutliveItsVotersRestart` has a candidate pause or sleep for longer than a vote lasts. A virtual machine whose clocks all stand still while it is paused can still count an old vote.
 
 ## Members that the disks misremember
 

@@ -74,7 +74,6 @@ So that node could never be handed a lead again, by `balance` either. Only the c
 - A lane changes one voter at a time. While a replica moves within its zone, both vote for a moment, and losing that zone just then stops a lane of three or five until one of them returns.
 - If the preferred leader is down, the election takes any replica, even if another is in its zone.
 - Copies, feeds and couriers ignore the distance between zones.
-- [Witnesses](stale-disks.md) are spread only by the zones in the topology, and not by a worker's `--zone`. A dead worker keeps its place among them until it is removed.
 - Losing a zone that is larger than the third may leave the workers short of memory, as losing one of two does.
 
 ## Second reading

@@ -17,6 +17,7 @@ import (
 //  1. Open: the leader names the silent voters, and witnesses outside the lane. Whoever learns of it shuns those voters.
 //  2. Settled: all other voters and the witnesses have saved it, and a later entry is committed. Every promise now lies
 //     with a majority of the others, so a census needs only them, and every witness's word that it has not begun to end.
+//     A voter whose disk is stuck need only know of it, if those who have saved it are a majority: its next run finds it there.
 //  3. Ending: an absent voter has been heard. It is still shunned.
 //  4. Over: all other voters, or two witnesses, have saved that it is ending. So a census would find out, even
 //     past a stale disk; and an absent voter that returns can stand in for one that has failed meanwhile.
@@ -85,20 +86,33 @@ func hasReached(told, a *journalpb.Absence, stage journalpb.Absence_Stage) bool 
 	return told != nil && witness.LaterAbsence(told, atStage(a, stage)) == told
 }
 
-// allSaved reports whether every voter that is not absent has saved the absence at that stage, by an answer since that time.
-func (g *Group) allSaved(stage journalpb.Absence_Stage, since time.Duration) bool {
+// yetToSave returns the voters that are not absent, and have not saved the absence at that stage by an answer since that time.
+func (g *Group) yetToSave(stage journalpb.Absence_Stage, since time.Duration) []model.NodeID {
 	a := g.absence.known
-	return !slices.ContainsFunc(a.Voters, func(voter uint32) bool {
-		switch node := model.NodeID(voter); {
-		case slices.Contains(a.Absent, voter):
-			return false
+	return slices.DeleteFunc(convert(a.Voters, nodeID), func(node model.NodeID) bool {
+		switch {
+		case slices.Contains(a.Absent, uint32(node)):
+			return true
 		case node == g.self:
-			return !hasReached(g.absence.saved, a, stage)
+			return hasReached(g.absence.saved, a, stage)
 		case g.peer(node).lost && stage == journalpb.Absence_STAGE_ENDING:
-			return false
+			return true
 		default:
-			return !hasReached(g.peer(node).reportedSince(since).GetReport().GetSavedAbsence(), a, stage)
+			return hasReached(g.peer(node).reportedSince(since).GetReport().GetSavedAbsence(), a, stage)
 		}
+	})
+}
+
+func (g *Group) allSaved(stage journalpb.Absence_Stage, since time.Duration) bool {
+	return len(g.yetToSave(stage, since)) == 0
+}
+
+// allShun reports whether a majority has saved the open absence, and any other voter that is not absent knows of it, but cannot save it.
+func (g *Group) allShun(since time.Duration) bool {
+	a := g.absence.known
+	late := g.yetToSave(a.Stage, since)
+	return len(a.Voters)-len(a.Absent)-len(late) > len(a.Voters)/2 && !slices.ContainsFunc(late, func(node model.NodeID) bool {
+		return node == g.self || !g.peer(node).stuck || !hasReached(g.peer(node).reportedSince(since).GetReport().GetAbsence(), a, a.Stage)
 	})
 }
 
@@ -124,11 +138,23 @@ func (g *Group) witnessesThatSaved(stage journalpb.Absence_Stage) (count int) {
 	return count
 }
 
-// witnessesKnowNoEnd reports whether all have answered this census. One may have forgotten the absence, as any end is then with another.
+// witnessesKnowNoEnd reports whether all have answered this census, and at most one can have forgotten an end, which lies with two.
+// One that has restarted may be the one that was rolled back. A worker that knows nothing of the absence may have been wiped besides.
 func (g *Group) witnessesKnowNoEnd() bool {
-	all := convert(g.absence.known.Witnesses, nodeID)
-	return g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN) >= len(all)-1 &&
-		!slices.ContainsFunc(all, func(node model.NodeID) bool { return g.testimony(node, g.guard.censusSince) == nil })
+	a := g.absence.known
+	var forgetful int
+	var wiped, restarted bool
+	for _, node := range convert(a.Witnesses, nodeID) {
+		switch m := g.testimony(node, g.guard.censusSince); {
+		case m == nil:
+			return false
+		case hasReached(m.Record.GetAbsence(), a, journalpb.Absence_STAGE_OPEN):
+			restarted = restarted || m.Recalled
+		default:
+			forgetful, wiped = forgetful+1, node.Role() == model.Worker
+		}
+	}
+	return forgetful < endingWitnesses && (!wiped || !restarted)
 }
 
 // excuses reports whether a census needs none of the voters that it has not heard.
@@ -182,7 +208,7 @@ func (g *Group) settleAbsence() {
 			g.moveAbsence(journalpb.Absence_STAGE_SETTLED)
 			g.spreadAbsence(probeInterval)
 		}
-	case g.allSaved(a.Stage, o.since) && g.witnessesThatSaved(a.Stage) == len(a.Witnesses):
+	case g.allShun(o.since) && g.witnessesThatSaved(a.Stage) == len(a.Witnesses):
 		o.through = g.last.index
 	default:
 		g.spreadAbsence(endingInterval)
@@ -207,7 +233,7 @@ func (g *Group) watchAbsences() {
 		}
 	}
 	silent = slices.DeleteFunc(silent, func(voter uint32) bool { return g.now-g.peer(model.NodeID(voter)).heardAt < absentAfter })
-	a, witnesses := g.absence.known, g.fitWitnesses()
+	a, witnesses := g.absence.known, g.chooseWitnesses(silent)
 	switch {
 	case len(silent) == 0 || len(witnesses) < endingWitnesses || len(g.members.GetVoters())-len(silent) < majority(g.members):
 	case !inForce(a):
@@ -227,19 +253,6 @@ func (g *Group) watchAbsences() {
 			}
 		}
 	}
-}
-
-// fitWitnesses returns some witnesses outside the lane that have just answered, workers first.
-func (g *Group) fitWitnesses() (fit []uint32) {
-	for _, role := range []model.Role{model.Worker, model.Journal} {
-		for _, node := range g.roll.witnesses {
-			m := g.roll.answers[node]
-			if node.Role() == role && m != nil && !m.Unsaved && g.now-g.roll.answeredAt[node] < absentAfter && !isMember(g.members, node) {
-				fit = append(fit, uint32(node))
-			}
-		}
-	}
-	return fit[:min(len(fit), mostWitnesses)]
 }
 
 func (g *Group) lostAWitness() bool {

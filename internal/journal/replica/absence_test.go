@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -202,7 +204,7 @@ func TestNodeThatIsHeardIsNotTakenForLost(t *testing.T) {
 	leader := c.leader(0).self
 	restarted := c.others(leader)[0]
 	c.sim.Filter = func(from, _ actor.Addr, msg any) bool {
-		return from.Node != leader || direct(msg).GetReport() == nil
+		return from.Node != leader || cmp.Or(direct(msg).GetDetour().GetMessage(), direct(msg)).GetReport() == nil
 	}
 	c.sim.Node(restarted).Crash()
 	c.start(restarted)
@@ -228,21 +230,156 @@ func TestEldersBeginALaneWithoutADeadFounder(t *testing.T) {
 	}
 }
 
-func TestAnAbsenceOutlastsOneWipedWitness(t *testing.T) {
+// An end lies with two witnesses. One that has restarted may have been rolled back, so a wiped one beside it may hide an end.
+func TestAnAbsenceOutlastsAWipedWitnessOnlyBesideOnesThatRanOn(t *testing.T) {
 	t.Parallel()
-	for wiped := 1; wiped <= 2; wiped++ {
+	for _, test := range []struct {
+		wiped, restarted int
+		serves           bool
+	}{{0, 3, true}, {1, 0, true}, {1, 1, false}, {2, 0, false}} {
 		c := warm(t, 1, 3, withWorkers)
 		gone := c.others(c.leader(0).self)[0]
 		c.sim.Node(gone).Crash()
 		c.sim.Run(settledWithin)
-		c.cutPower()
-		for number := 1; number <= wiped; number++ {
-			losses["wiped"](c.sim.Node(worker(number)), nil)
+		for _, id := range slices.Concat(c.founders, c.witnesses[:test.wiped+test.restarted]) {
+			c.sim.Node(id).Crash()
 		}
-		if c.start(slices.Concat(c.others(gone), c.witnesses)...); wiped == 1 {
-			c.settle(3*time.Second, c.others(gone)...)
-		} else {
+		for _, id := range c.witnesses[:test.wiped] {
+			c.sim.Node(id).Disk().Wipe()
+		}
+		if c.start(slices.Concat(c.others(gone), c.witnesses)...); !test.serves {
 			c.refuses(c.others(gone)[0], "waiting to hear from "+gone.String())
+			c.declareLost(among(gone), c.others(gone)...)
+		}
+		c.settle(3*time.Second, c.others(gone)...)
+	}
+}
+
+func TestAWipedWitnessBesideARolledBackOneCostsNoEntry(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 3, withWorkers)
+	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
+		m, _ := msg.(*meshpb.Attest)
+		return to.Node != worker(3) || m.GetRecord().GetAbsence().GetStage() < journalpb.Absence_STAGE_ENDING && m.GetRecord().GetTerm() <= 1
+	}
+	_, absent, other, backups := standIn(c)
+	for _, id := range among(absent, other, worker(1), worker(2)) {
+		c.sim.Node(id).Crash()
+	}
+	c.sim.Node(other).Disk().Restore(backups[other])
+	c.sim.Node(worker(1)).Disk().Restore(backups[worker(1)])
+	c.sim.Node(worker(2)).Disk().Wipe()
+	c.start(other, worker(1), worker(2))
+	c.sim.Heal()
+	c.sim.Run(5 * time.Second)
+	c.check()
+	c.start(absent)
+	c.settle(3*time.Second, c.founders...)
+}
+
+// placed is a setting that adds workers, which with the founders are on those machines and in those zones.
+func placed(workers int, placeOf func(model.NodeID) (zone string, machine uint64)) func(*cluster) {
+	return func(c *cluster) {
+		c.placeOf, c.witnesses = placeOf, slices.Clone(c.founders)
+		for number := 1; number <= workers; number++ {
+			id := worker(number)
+			c.witnesses, c.hosts[id] = append(c.witnesses, id), make([]*host, len(c.lanes))
+			c.sim.Add(id, func(n *simnet.Node) { c.spawnWitness(n, nil) })
+		}
+	}
+}
+
+func TestAMachinesImageCostsNoEntry(t *testing.T) {
+	t.Parallel()
+	for name, workerMachines := range map[string][]uint64{"workers on all": {2, 2, 2, 1, 3}, "workers on one": {2, 2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			machineOf := func(id model.NodeID) uint64 {
+				if id.Role() == model.Worker {
+					return workerMachines[id.Number()-1]
+				}
+				return uint64(id.Number())
+			}
+			c := warm(t, 1, 3, preferFirst, placed(len(workerMachines), func(id model.NodeID) (string, uint64) { return "", machineOf(id) }))
+			on := func(machine uint64) []model.NodeID {
+				return slices.DeleteFunc(slices.Clone(c.witnesses), func(id model.NodeID) bool { return machineOf(id) != machine })
+			}
+			c.sim.Isolate(on(3)...)
+			c.sim.Run(2 * settledWithin)
+			image := c.backUp()
+			c.sim.Heal()
+			c.sim.Isolate(on(1)...)
+			c.sim.Run(2 * time.Second)
+			for _, id := range slices.Concat(on(2), on(3)) {
+				c.sim.Node(id).Crash()
+			}
+			for _, id := range on(2) {
+				c.sim.Node(id).Disk().Restore(image[id])
+			}
+			c.start(on(2)...)
+			c.sim.Heal()
+			c.sim.Run(5 * time.Second)
+			c.start(on(3)...)
+			c.settle(3*time.Second, c.founders...)
+		})
+	}
+}
+
+// A replica's zone, with its workers, fails just as an absent replica returns.
+func TestAnAbsenceCanEndWithoutAnyOneZone(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 3, placed(5, func(id model.NodeID) (string, uint64) {
+		if id.Role() == model.Worker {
+			return fmt.Sprint("rack-", (id.Number()+1)/2), 0
+		}
+		return fmt.Sprint("rack-", id.Number()), 0
+	}))
+	c.sim.Node(node(3)).Pause()
+	c.sim.Run(2 * settledWithin)
+	for _, id := range among(node(1), worker(1), worker(2)) {
+		c.sim.Node(id).Crash()
+	}
+	c.sim.Node(node(3)).Resume()
+	c.settle(2*time.Second, node(2), node(3))
+}
+
+// Three machines have a replica and a worker each. One stalls, and another dies before it goes on.
+// Were one witness enough to end the absence, the image of its machine would hide that.
+func TestAnAbsenceThatCannotEndNamesTheCommandThatEndsIt(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 3, withWorkers)
+	c.sim.Node(node(3)).Pause()
+	c.sim.Node(worker(3)).Pause()
+	c.sim.Run(2 * settledWithin)
+	c.sim.Node(node(1)).Crash()
+	c.sim.Node(worker(1)).Crash()
+	c.sim.Node(node(3)).Resume()
+	c.sim.Node(worker(3)).Resume()
+	c.sim.Run(3 * time.Second)
+	if why := c.host(node(2), 0).Stuck(); !strings.Contains(why, "`reprise cluster lost journal-1`") {
+		t.Fatalf("it says %q", why)
+	}
+	c.declareLost(among(node(1)), node(2), node(3))
+	c.settle(time.Second, node(2), node(3))
+}
+
+// The replica that is called lost shares a commit with one other.
+func TestAFalseWordOfALossCostsEntriesOnlyBesideAStaleDisk(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"kept", "rolled back"} {
+		c := warm(t, 1, 3)
+		backups, leader := c.backUp(), c.leader(0).self
+		others := c.others(leader)
+		c.sim.Isolate(others[0])
+		c.sim.Run(100 * ms)
+		c.sim.Node(leader).Pause()
+		c.sim.Node(others[1]).Crash()
+		keptOrLost[fate](c.sim.Node(others[1]), backups[others[1]])
+		c.sim.Heal()
+		c.start(others[1])
+		c.sim.Run(2 * absentAfter)
+		c.declareLost(among(leader), others...)
+		if c.sim.Run(5 * time.Second); c.leader(0) == nil || (len(c.violations) == 0) != (fate == "kept") {
+			t.Errorf("with a disk that is %s: %d violations", fate, len(c.violations))
 		}
 	}
 }

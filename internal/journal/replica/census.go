@@ -29,6 +29,8 @@ type census struct {
 	adjacent []census
 	// followed says that some replica that was heard has a leader.
 	followed bool
+	// stuck counts the proven replicas whose disks take no writes.
+	stuck int
 }
 
 // tally counts one set of voters.
@@ -38,6 +40,7 @@ type tally struct {
 	gone     int  // silent, and declared lost
 	unproven int  // heard, and possibly stale
 	lost     int  // heard, and known to be stale
+	unsaved  int  // heard, and holding a deposition's term only in memory
 	led      bool // the leader of the highest term was heard
 	deposed  bool // all who were heard had left every term of an earlier run when they were asked
 	excused  bool // a settled absence covers all who are silent
@@ -65,7 +68,7 @@ func (t tally) coversEveryMajority() bool {
 // A silent voter may still be collecting a majority that counts a promise of an earlier run. A vote expires, so reports
 // made after that tell of any election that it won. An acknowledgement does not, so the newest leader must itself report, or be deposed.
 func (t tally) suffices() bool {
-	noLeaderUnheard := t.led || t.gone == t.silent || t.deposed && t.voters-t.silent >= t.quorum()
+	noLeaderUnheard := t.led || t.gone == t.silent || t.deposed && t.voters-t.silent-t.unsaved >= t.quorum()
 	return t.silent > 0 && t.excused || t.coversEveryMajority() && (t.silent == 0 || t.expired && noLeaderUnheard)
 }
 
@@ -122,7 +125,12 @@ func (g *Group) censusOf(members *journalpb.Members, since time.Duration) census
 			reports, heard = append(reports, g.report(0)), append(heard, voter)
 		} else if m := g.peer(node).reportedSince(since); m != nil {
 			reports, heard = append(reports, m), append(heard, voter)
-			c.deposed = c.deposed && deposition.reachedBy(g.peer(node).savedTerm)
+			if terms := g.peer(node).terms; !deposition.reachedBy(terms.saved) {
+				c.deposed, c.unsaved = c.deposed && deposition.reachedBy(terms.leftFor), c.unsaved+1
+			}
+			if m.GetProven() && m.GetDiskStuck() {
+				c.stuck++
+			}
 		} else if c.unheard = append(c.unheard, node); g.peer(node).lost {
 			c.gone++
 		}

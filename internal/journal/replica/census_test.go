@@ -17,7 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-// play is a cluster whose links a test opens one step at a time. Workers reach every node.
+// play is a cluster whose links a test opens one step at a time. Workers reach every node, and nothing takes a detour.
 type play struct {
 	*cluster
 	backups map[model.NodeID]*disk.Mem
@@ -47,7 +47,7 @@ func (p *play) passes(from, to actor.Addr, msg any) bool {
 	switch kind := raftpb.MessageType(raftOf(msg).GetType()); {
 	case from.Node == to.Node || from.Node.Role() == model.Worker || to.Node.Role() == model.Worker:
 		return true
-	case kind == raftpb.MsgPreVote && from.Node != p.candidate:
+	case direct(msg).GetDetour() != nil, kind == raftpb.MsgPreVote && from.Node != p.candidate:
 		return false
 	case kind == raftpb.MsgVote && to.Node == p.late:
 		p.held = proto.CloneOf(raftOf(msg))

@@ -35,6 +35,7 @@ type cluster struct {
 	started    func(*Group)
 	wanted     []model.NodeID
 	witnesses  []model.NodeID
+	placeOf    func(model.NodeID) (zone string, machine uint64)
 	pace       time.Duration // between a leader's proposals; 0 for none
 	entryBytes int
 
@@ -86,6 +87,7 @@ func newCluster(t testing.TB, seed uint64, replicas, lanes int, settings ...func
 	c := &cluster{
 		t: t, sim: simnet.New(seed), hosts: map[model.NodeID][]*host{}, logs: map[model.NodeID]*wal.Log{},
 		pace: 10 * ms, entryBytes: 40, config: func(*Config) {}, started: func(*Group) {},
+		placeOf: func(model.NodeID) (string, uint64) { return "", 0 },
 	}
 	if os.Getenv("REPRISE_TEST_LOG") != "" {
 		c.sim.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
@@ -112,7 +114,7 @@ func (c *cluster) add(id model.NodeID) {
 			c.t.Fatal(err)
 		}
 		if c.witnesses != nil {
-			spawnWitness(n, log)
+			c.spawnWitness(n, log)
 		}
 		c.logs[id], c.hosts[id] = log, make([]*host, len(c.lanes))
 		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {

@@ -7,6 +7,9 @@ package replica
 //  1. Its reports show a term that is no earlier than any in which this replica has acknowledged anything.
 //  2. It has all who answer save a later term. Each that does so is news, at which the census begins again.
 //  3. So all had left the leader's term at one moment, before any reported. They are a majority, so none can forget that and return to it.
+//
+// A running replica whose disk is stuck leaves the term in memory, and reports all that it has taken. Those who have
+// saved the term must then be a majority without it, so that its next run finds the term.
 
 // deposition is a replica's work on that. The term is chosen once, since promises of earlier runs do not change.
 type deposition struct {
@@ -15,16 +18,19 @@ type deposition struct {
 	savedTerm uint64
 }
 
+// terms are what a peer's run has shown of that.
+type terms struct{ saved, leftFor uint64 }
+
 // spares reports whether a census can do without the silent voters, once no leader can be among them.
 func (c census) spares() bool {
-	c.deposed, c.expired = true, true
+	c.deposed, c.unsaved, c.expired = true, c.stuck, true
 	return c.suffices() && len(c.adjacent) == 0 && c.floor.log.index > 0 && !c.followed
 }
 
 // needsDeposing reports whether only that is lacking, and those who were heard cannot replace a leader by themselves.
 func (c census) needsDeposing() bool {
 	_, lacking := c.lacking()
-	return lacking && c.spares() && c.voters-c.silent-c.unproven < c.quorum()
+	return lacking && c.spares() && c.voters-c.silent-c.unproven-c.stuck < c.quorum()
 }
 
 func (g *Group) depose(c census) {
@@ -43,12 +49,12 @@ func (g *Group) leaveTermsBefore(term uint64) {
 	}
 }
 
-// noteSavedTerm takes word of the term that a replica's present run has saved.
-func (g *Group) noteSavedTerm(known *uint64, term uint64) {
+// noteTerm takes word of a term that a replica's present run has reached.
+func (g *Group) noteTerm(known *uint64, term uint64) {
 	if !g.guard.deposition.reachedBy(*known) && g.guard.deposition.reachedBy(term) {
 		g.beginCensus()
 	}
 	*known = max(*known, term)
 }
 
-func (d deposition) reachedBy(savedTerm uint64) bool { return d.term != 0 && savedTerm >= d.term }
+func (d deposition) reachedBy(term uint64) bool { return d.term != 0 && term >= d.term }

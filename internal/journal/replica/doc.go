@@ -18,7 +18,8 @@
 //   - moves.go: every rule that moves the lead waits longer while it moves often.
 //   - couriers.go: some followers get their entries through others, which spares the leader's link.
 //   - repair.go: an entry that cannot be read is fetched from a peer.
-//   - sick.go: a disk that is full or dead holds up no other.
+//   - sick.go: a disk that is full or dead holds up no other, and props up no leader (writers.go).
+//   - detour.go: one cut link blocks no start.
 //   - members.go: the leader moves towards the wanted replicas and preferred leader.
 //
 // Entries are applied once they are committed and durable on this node, so every

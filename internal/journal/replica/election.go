@@ -92,8 +92,11 @@ func (g *Group) leaderGrace() time.Duration {
 	return min(max(shortGrace, worst+graceMargin), baseGrace)
 }
 
+// age is the clock by which votes expire. Unlike the uptime, it counts a machine's sleep.
+func (g *Group) age() time.Duration { return g.now + g.env.Slept() }
+
 func (g *Group) noteElection(term uint64) {
-	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince, g.vote.canvassed = 0, 0, g.now, false
+	g.vote.invitedUntil, g.vote.leaderDue, g.vote.standingSince, g.vote.canvassed = 0, 0, g.age(), false
 	if term != g.vote.deliberate && term != g.vote.orphaned {
 		g.vote.recent.note(g.now, electionMemory)
 		if g.role == raft.StateLeader {

@@ -179,13 +179,19 @@ func (g *Group) Receive(from actor.Addr, msg any) bool {
 		g.now = g.env.Uptime()
 		g.receiveTestimony(from.Node, msg)
 	case *meshpb.ReplicaMessage:
-		if g.isReplica(from) {
-			g.now = g.env.Uptime()
-			if msg.Onward != nil {
-				g.passOn(msg.Onward, msg.GetRaft())
-			}
-			g.receive(g.peer(from.Node), msg)
+		if !g.isReplica(from) {
+			break
 		}
+		if g.now = g.env.Uptime(); msg.GetDetour() != nil {
+			g.receiveDetour(from.Node, msg.GetDetour())
+			break
+		}
+		if msg.Onward != nil {
+			g.passOn(msg.Onward, msg.GetRaft())
+		}
+		p := g.peer(from.Node)
+		p.via, p.directUntil = 0, g.now+detourAfter
+		g.receive(p, msg)
 	case *meshpb.Onward:
 		if g.isReplica(from) {
 			g.now = g.env.Uptime()

@@ -44,6 +44,7 @@ const (
 
 type guard struct {
 	started, probeAt time.Duration
+	probedAt         time.Duration
 	censusSince      time.Duration      // when its census last began again
 	members          *journalpb.Members // whom that census is of
 	fenced, proven   bool
@@ -166,11 +167,13 @@ func (g *Group) probeForFloor() {
 		}
 	}
 	for _, p := range g.peers {
-		g.probe(p)
+		if g.probe(p); isVoter(gd.members, p.node) || p.via != 0 {
+			g.probeAround(p)
+		}
 	}
 	g.callRoll()
 	g.askToCopy()
-	gd.probeAt = g.now + probeInterval
+	gd.probedAt, gd.probeAt = g.now, g.now+probeInterval
 	if g.now-gd.started > patientAfter {
 		gd.probeAt = g.now + slowProbeInterval
 		if !gd.warned {

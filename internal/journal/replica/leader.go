@@ -37,7 +37,7 @@ type leadership struct {
 	pendingBytes int
 
 	beatAt, busyUntil time.Duration
-	steerAt           time.Duration
+	steerAt, surveyAt time.Duration
 	countedFrom       time.Duration
 	proposals         int    // since countedFrom
 	beatCommit        uint64 // the commit index when it last steered
@@ -154,6 +154,7 @@ func (g *Group) checkLeadership() {
 	lead.steerAt = g.now + steerGap
 	g.retrySnapshots()
 	g.trimReadAheads()
+	g.checkWriters()
 	if g.Leading() {
 		g.planCouriers()
 		g.steer()

@@ -42,10 +42,6 @@ func (g *Group) Stuck() string {
 	if !g.guard.proven {
 		return g.Waiting()
 	}
-	if a := g.absence.known; a.GetStage() == journalpb.Absence_STAGE_ENDING && g.now > g.absence.movedAt+absentAfter {
-		return fmt.Sprintf("%s can take part again once every other replica has answered, or two of %s; start what is down",
-			names(convert(a.Absent, nodeID)), names(convert(a.Witnesses, nodeID)))
-	}
 	var silent, starting []model.NodeID
 	for _, node := range convert(g.members.GetVoters(), nodeID) {
 		if node == g.self {
@@ -57,7 +53,16 @@ func (g *Group) Stuck() string {
 			starting = append(starting, node)
 		}
 	}
-	if len(silent) == 0 || len(starting) == 0 || len(g.members.GetVoters())-len(silent) < majority(g.members) {
+	spared := len(silent) > 0 && len(g.members.GetVoters())-len(silent) >= majority(g.members)
+	if a := g.absence.known; a.GetStage() == journalpb.Absence_STAGE_ENDING && g.now > g.absence.movedAt+absentAfter {
+		advice := "start what is down"
+		if spared {
+			advice = startOrDeclare(silent)
+		}
+		return fmt.Sprintf("%s can take part again once every other replica has answered, or two of %s; %s",
+			names(convert(a.Absent, nodeID)), names(convert(a.Witnesses, nodeID)), advice)
+	}
+	if !spared || len(starting) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%s must hear from %s after a restart, to rule out a stale disk; %s", names(starting), names(silent), startOrDeclare(silent))

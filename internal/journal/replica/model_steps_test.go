@@ -12,6 +12,7 @@ import "math/bits"
 type modelLane struct {
 	before, after     int
 	absent, witnesses int
+	stuck             bool // any replica may leave a term in memory only
 	flaw              flaw
 }
 
@@ -28,6 +29,7 @@ const (
 	awaitsNoExpiry           flaw = "votes are not left to expire"
 	needsNoLeader            flaw = "the leader need not report"
 	deposesAsItAsks          flaw = "a replica leaves the leader's term only as it reports"
+	countsUnsavedTerms       flaw = "a term that is only in memory counts as saved"
 	ignoresNewcomersLog      flaw = "a newcomer's log is left out"
 	ignoresLeaversLog        flaw = "the log of one that has left is left out"
 	deposesNobody            flaw = "the leader is taken for deposed"
@@ -65,6 +67,7 @@ type modelReplica struct {
 	collects            bool // its present run is the candidate or the leader
 	promised, hasChange bool
 	leftTerm            bool // the census has had it leave the decision's term
+	unsaved             bool // but only in memory
 
 	report uint8
 	news   bool // its run has ended during the attempt, before it was heard
@@ -73,7 +76,7 @@ type modelReplica struct {
 // rank orders replicas by their whole state.
 func (r modelReplica) rank() int {
 	rank := int(r.report)
-	for _, flag := range [...]bool{r.absent, r.moves, r.asks, r.stale, r.gone, r.collects, r.promised, r.hasChange, r.leftTerm, r.news} {
+	for _, flag := range [...]bool{r.absent, r.moves, r.asks, r.stale, r.gone, r.collects, r.promised, r.hasChange, r.leftTerm, r.unsaved, r.news} {
 		if rank <<= 1; flag {
 			rank++
 		}
@@ -235,8 +238,12 @@ func (l *modelLane) leaveTerm(w world, i int, next func(world)) {
 	if !l.deposes() || !w.waited || w.election || w.counted || w.replicas[i].collects || w.underWay && l.flaw != deposesAsItAsks {
 		return
 	}
-	w.replicas[i].leftTerm = true
-	left := l.those(&w, func(r modelReplica) bool { return r.leftTerm || r.asks })
+	if n := w; l.stuck && !w.replicas[i].leftTerm && !w.replicas[i].stale {
+		n.replicas[i].leftTerm, n.replicas[i].unsaved = true, true
+		next(n)
+	}
+	w.replicas[i].leftTerm, w.replicas[i].unsaved = true, false
+	left := l.those(&w, func(r modelReplica) bool { return r.leftTerm && !r.unsaved || r.asks })
 	for _, changed := range [...]bool{w.change == sequelCommitted, w.change > unchanged} {
 		voters := l.voters(&w, changed)
 		w.majorityLeft = w.majorityLeft || bits.OnesCount(left&voters) >= quorumOf(voters)
@@ -261,6 +268,7 @@ func (l *modelLane) endRun(w world, i int, next func(world)) {
 		next(n)
 	}
 	r.collects, r.news = false, w.underWay && r.report == noReport
+	r.leftTerm = r.leftTerm && (!r.unsaved || w.majorityLeft)
 	next(w)
 	r.stale, r.leftTerm = true, r.leftTerm && w.majorityLeft
 	if !l.minorityIsStale(&w) {
@@ -364,6 +372,8 @@ func (l *modelLane) covers(w *world, changed bool) bool {
 			if r.report == declaredLost {
 				t.gone++
 			}
+		case r.unsaved && l.flaw != countsUnsavedTerms:
+			t.unsaved++
 		}
 	}
 	return t.suffices() || l.flaw == asksAMajority && t.voters-t.silent >= quorumOf(voters)

@@ -32,8 +32,12 @@ type peer struct {
 	full, proven bool
 	founded      bool
 	exhausted    bool
+	stuck        bool
 
-	savedTerm uint64 // the latest that this run has reported
+	via         model.NodeID  // who passes on its messages, or 0
+	directUntil time.Duration // its own link is taken to work
+
+	terms terms // the latest that this run has reported
 
 	lost   bool // by an operator's word
 	closed bool // its connection has ended since its latest message
@@ -83,19 +87,26 @@ func majority(members *journalpb.Members) int { return len(members.GetVoters())/
 func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) { g.sendWithin(0, p, m) }
 
 func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
+	p.spokenAt = g.now
+	if g.env.SendWithin(d, g.addressOf(p.node), g.headed(p, m)); p.via != 0 && mayDetour(m) {
+		g.detour(p.via, p, m)
+	}
+}
+
+func (g *Group) headed(p *peer, m *meshpb.ReplicaMessage) *meshpb.ReplicaMessage {
 	g.describe(m)
-	m.ToRun, m.LossDelay, p.spokenAt = p.run, int64(p.ownLossDelay), g.now
+	m.ToRun, m.LossDelay = p.run, int64(p.ownLossDelay)
 	if p.run != 0 {
 		m.Echo = int64(p.stamp + g.now - p.heardAt)
 	}
-	g.env.SendWithin(d, g.addressOf(p.node), m)
+	return m
 }
 
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
 	m.Founded, m.DiskExhausted = g.guard.founded, g.config.Log.Exhausted()
 	m.Backlog, m.Lateness = int64(g.work.backlog.worst()), int64(g.vote.lateness.expected(g.now))
-	m.DiskDelay, m.DiskFull = int64(g.diskDelay()), !g.config.Log.Writable()
+	m.DiskDelay, m.DiskFull, m.DiskStuck = int64(g.diskDelay()), !g.config.Log.Writable(), g.diskStuck()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(g.nextWord())
 	m.AsksIn = g.speed.asksIn
@@ -146,12 +157,12 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 			g.forgetProgress(p.node)
 		}
 		p.run, p.runSince, p.unfitAt, p.held, p.news = m.GetFromRun(), g.now, g.now, position{}, nil
-		p.savedTerm = 0
+		p.terms = terms{}
 		g.beginCensus()
 	}
 	p.heardAt, p.stamp, p.founded, p.lost = g.now, time.Duration(m.GetStamp()), m.GetFounded(), false
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
-	p.exhausted, p.closed = m.GetDiskExhausted(), false
+	p.exhausted, p.stuck, p.closed = m.GetDiskExhausted(), m.GetDiskStuck(), false
 	g.measure(p, m)
 
 	g.learnAbsence(cmp.Or(m.GetProbe().GetAbsence(), m.GetReport().GetAbsence()))
@@ -181,10 +192,10 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	case *meshpb.ReplicaMessage_Raft:
 		g.receiveRaft(p, m)
 	case *meshpb.ReplicaMessage_Probe:
-		g.leaveTermsBefore(body.Probe.GetLeastTerm())
-		g.send(p, g.report(m.GetStamp()))
+		g.receiveProbe(p, m)
 	case *meshpb.ReplicaMessage_Report:
-		g.noteSavedTerm(&p.savedTerm, body.Report.GetSavedTerm())
+		g.noteTerm(&p.terms.saved, body.Report.GetSavedTerm())
+		g.noteTerm(&p.terms.leftFor, body.Report.GetLeftForTerm())
 		if body.Report.GetProbeStamp() >= p.report.GetReport().GetProbeStamp() && validMembers(body.Report.GetMembers()) {
 			p.report = m
 		}
@@ -243,7 +254,7 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		}
 		g.step(m)
 	case raftpb.MsgVoteResp:
-		if m.GetReject() || g.now-g.vote.standingSince < voteLifetime && !g.holdsVote(p, envelope) {
+		if m.GetReject() || g.age()-g.vote.standingSince < voteLifetime && !g.holdsVote(p, envelope) {
 			g.step(m)
 		}
 	case raftpb.MsgTimeoutNow:
@@ -288,8 +299,10 @@ func (g *Group) mayBeOutgrown(p *peer) bool {
 	return len(g.members.GetVoters()) < selfReliant && !isMember(g.members, p.node)
 }
 
-func (g *Group) probe(p *peer) {
-	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Probe{Probe: &meshpb.ReplicaProbe{Absence: g.absence.known, LeastTerm: g.guard.deposition.term}}})
+func (g *Group) probe(p *peer) { g.send(p, g.newProbe()) }
+
+func (g *Group) newProbe() *meshpb.ReplicaMessage {
+	return &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Probe{Probe: &meshpb.ReplicaProbe{Absence: g.absence.known, LeastTerm: g.guard.deposition.term}}}
 }
 
 func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
@@ -304,7 +317,11 @@ func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.findsLeaderSlow(),
 		LastVoters: g.membersAt(last.index).GetVoters(), HasLeader: g.leader != 0, SavedTerm: g.guard.deposition.savedTerm,
 		Topology: g.roll.topology, Absence: g.absence.known, SavedAbsence: g.absence.saved, Latecomers: g.writes.state.Latecomers.GetVoters(),
+		ReachesWriters: g.reachesWriters(g.answersDirectly),
 	}}}
+	if g.diskStuck() && g.guard.proven && !g.lostSuffix() {
+		m.GetReport().LeftForTerm = g.writes.state.Term
+	}
 	g.describe(m)
 	return m
 }

@@ -108,7 +108,7 @@ func (g *Group) written(w *wal.Write) {
 	g.writes.queue = queue[1:]
 	g.writes.took.note(g.now, g.now-done.since)
 	g.absence.saved = w.State.Absence
-	g.noteSavedTerm(&g.guard.deposition.savedTerm, w.State.Term)
+	g.noteTerm(&g.guard.deposition.savedTerm, w.State.Term)
 	g.respond(done.responses)
 	if n := len(w.Entries); n > 0 && w.Entries[n-1].Term == g.term {
 		g.tellHeld(w.Entries[n-1].Index)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -56,6 +57,9 @@ func (g *Group) checkDamage() {
 			Body: &meshpb.ReplicaMessage_RepairRequest{RepairRequest: &meshpb.RepairRequest{Index: r.index}},
 		})
 	}
+	if r.attempts >= repairAttempts/2 { // The cause may have passed.
+		g.store.fetch(fetch{lo: r.index, hi: r.index + 1, repairing: g.self})
+	}
 	r.askAt = g.now + repairInterval
 	if r.attempts++; r.attempts == repairAttempts {
 		g.logger.Error("no peer has supplied a damaged entry; start the other replicas, or restore this disk", "index", r.index)
@@ -68,24 +72,32 @@ func (g *Group) checkDamage() {
 	}
 }
 
+// serveRepair answers from the log that this replica reports, whose end may be only in memory.
 func (g *Group) serveRepair(p *peer, index uint64) {
-	g.store.fetch(fetch{lo: index, hi: ^uint64(0), maxBytes: repairBytes, repairing: p.node})
+	u := g.unsaved()
+	switch f := (fetch{lo: index, hi: u.first(), maxBytes: repairBytes, repairing: p.node}); {
+	case u.snapshot != nil && index <= u.snapshot.Index:
+		g.sendRepair(p, fetched{fetch: f, err: wal.ErrCompacted})
+	case index >= u.first():
+		g.sendRepair(p, fetched{fetch: f, entries: wal.Clip(u.entries, index, g.last.index+1, repairBytes)})
+	default:
+		g.store.fetch(f)
+	}
 }
 
 func (g *Group) sendRepair(p *peer, f fetched) {
-	answer := &meshpb.Repair{Entries: convert(f.entries, wireEntry)}
+	answer, u := &meshpb.Repair{Entries: convert(f.entries, wireEntry)}, g.unsaved()
 	if errors.Is(f.err, wal.ErrCompacted) {
-		answer.Snapshot = wireSnapshot(new(g.config.Log.Snapshot(g.config.Lane)))
+		answer.Snapshot = wireSnapshot(cmp.Or(u.snapshot, new(g.config.Log.Snapshot(g.config.Lane))))
 	} else if f.err != nil {
 		return
 	} else if len(f.entries) > 0 {
 		// A leader may have replaced the entries since they were read.
-		if previous := g.durable(f.lo - 1); g.durable(f.lo).term == f.entries[0].Term {
-			answer.PreviousTerm = previous.term
+		if previous := g.termAt(f.lo-1, u); g.termAt(f.lo, u) == f.entries[0].Term {
+			answer.PreviousTerm = previous
 		}
-		last, end := g.durable(g.config.Log.Last(g.config.Lane)), f.entries[len(f.entries)-1]
-		if g.durable(end.Index).term == end.Term {
-			answer.LastTerm = last.term
+		if end := f.entries[len(f.entries)-1]; g.termAt(end.Index, u) == end.Term {
+			answer.LastTerm = g.last.term
 		}
 	}
 	g.send(p, &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Repair{Repair: answer}})

@@ -15,15 +15,19 @@ import (
 // sickAfter this long, a write that has not been made shows that the disk takes none.
 const sickAfter = time.Second
 
+// diskStuck reports whether the disk takes no writes, whether it fails them or hangs.
+func (g *Group) diskStuck() bool {
+	return len(g.writes.queue) > 0 && g.now-g.writes.queue[0].since > sickAfter
+}
+
 // diskDead reports whether the disk can neither be written nor read.
 func (g *Group) diskDead() bool {
-	queue := g.writes.queue
-	return g.repair.index != 0 && len(queue) > 0 && g.now-queue[0].since > sickAfter && !g.config.Log.Writable()
+	return g.repair.index != 0 && g.diskStuck() && !g.config.Log.Writable()
 }
 
 func (g *Group) mayCopyFrom(p *peer) bool {
 	gd, report := &g.guard, p.report.GetReport()
-	cannotLead := p.full && g.now > gd.started+sickAfter || !isVoter(report.GetMembers(), p.node)
+	cannotLead := p.stuck || p.full && g.now > gd.started+sickAfter || !isVoter(report.GetMembers(), p.node)
 	return gd.fenced && !gd.proven && g.leader == 0 && g.last.before(gd.floor.log) &&
 		cannotLead && !g.shunsAbsent(p.node) && !(position{report.GetLastTerm(), report.GetLastIndex()}).before(gd.floor.log)
 }

@@ -104,7 +104,9 @@ func (s *storage) forget() {
 // fetched takes the fetcher's answer.
 func (g *Group) fetched(f fetched) {
 	if f.repairing != 0 {
-		g.sendRepair(g.peer(f.repairing), f)
+		if f.repairing != g.self {
+			g.sendRepair(g.peer(f.repairing), f)
+		}
 		return
 	}
 	s := g.store

@@ -25,10 +25,10 @@ func nodes(count int) (ids []model.NodeID) {
 	return ids
 }
 
-func spawnWitness(n *simnet.Node, log *wal.Log) {
+func (c *cluster) spawnWitness(n *simnet.Node, log *wal.Log) {
 	n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
 		all := convert(nodes(7), func(id model.NodeID) *journalpb.JournalNode { return &journalpb.JournalNode{Id: uint32(id)} })
-		return witness.New(env, n.Disk(), func() *journalpb.Topology { return &journalpb.Topology{Nodes: all} }).Beside(log, new(witness.Callers))
+		return witness.New(env, n.Disk(), func() *journalpb.Topology { return &journalpb.Topology{Nodes: all} }).Beside(log, new(witness.Callers)).In(c.placeOf(n.ID()))
 	})
 }
 
@@ -36,7 +36,7 @@ func spawnWitness(n *simnet.Node, log *wal.Log) {
 func withWorkers(c *cluster) {
 	for number := 1; number <= 3; number++ {
 		c.witnesses, c.hosts[worker(number)] = append(c.witnesses, worker(number)), make([]*host, len(c.lanes))
-		c.sim.Add(worker(number), func(n *simnet.Node) { spawnWitness(n, nil) })
+		c.sim.Add(worker(number), func(n *simnet.Node) { c.spawnWitness(n, nil) })
 	}
 }
 

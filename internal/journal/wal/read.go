@@ -38,6 +38,7 @@ func (l *Log) Entries(id model.LaneID, lo, hi uint64, maxBytes int) ([]Entry, er
 			entries = l.readPatches(id, lo, hi, maxBytes)
 		}
 		if len(entries) > 0 {
+			l.noteRead(id, lo)
 			return entries, nil
 		}
 		if l.noteDamage(id, lo, from.term) {
@@ -144,6 +145,18 @@ func (l *Log) matching(id model.LaneID, lo uint64, entries []Entry) []Entry {
 		}
 	}
 	return entries
+}
+
+// noteRead takes back the record of a read that failed for a passing cause, such as too many open files.
+func (l *Log) noteRead(id model.LaneID, index uint64) {
+	if l.Damage(id) != index {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if lane := l.peek(id); lane.unreadable == index {
+		lane.unreadable = 0
+	}
 }
 
 // noteDamage records a failed read, unless the cause is that the entry has just been replaced or compacted.

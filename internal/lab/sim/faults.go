@@ -68,6 +68,9 @@ func (w *world) scheduleFaults() {
 		w.loseALane()
 		return
 	}
+	if w.strands() {
+		w.net.After(0, w.strandAReplica)
+	}
 	kinds := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return w.spared != "" && strings.HasPrefix(f.name, w.spared) })
 	w.rand.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+w.rand.IntN(len(kinds))]

@@ -30,12 +30,13 @@ type journal struct {
 	handovers map[actor.Port]handover
 	// lastActive is the latest epoch that holds an input for a machine.
 	lastActive model.Epoch
+	consensus  map[model.LaneID]*consensus
 }
 
 func newJournal(w *world) *journal {
 	j := &journal{
 		world: w, unheld: map[uint64]bool{}, holds: map[uint64][]*journalpb.Pack{}, entries: make([][][]byte, len(w.topology.Lanes)),
-		handovers: map[actor.Port]handover{},
+		handovers: map[actor.Port]handover{}, consensus: map[model.LaneID]*consensus{},
 	}
 	for lane := range w.topology.Lanes {
 		j.ledgers = append(j.ledgers, ledger.New(model.LaneID(lane)))
@@ -80,6 +81,7 @@ func (j *journal) note(node model.NodeID, lane model.LaneID, e wal.Entry) {
 		return
 	}
 	j.entries[lane] = append(j.entries[lane], e.Data)
+	j.consensusOf(lane).noteEntry(e)
 	if err := j.ledgers[lane].Apply(e.Index, e.Data); err != nil {
 		j.world.violated(Saved, "%v", err)
 	}

@@ -33,8 +33,9 @@ type repair struct {
 	idle bool
 	// repairing holds until the last loss is mended.
 	repairing bool
-	// status is the latest survey's.
-	status *reprisev1.GetClusterResponse
+	// status is that of the latest survey that the control lane answered, which began at surveyedAt.
+	status     *reprisev1.GetClusterResponse
+	surveyedAt time.Duration
 	// backups are the journal nodes' disks from before all replacements. One may be put back.
 	backups []*disk.Mem
 }
@@ -54,7 +55,7 @@ func (r *repair) watchSilence() {
 }
 
 func (r *repair) tend(status *reprisev1.GetClusterResponse) {
-	if r.status = status; r.idle || !r.tender.HasWork(r.operator.inForce) {
+	if r.status, r.surveyedAt = status, r.net.Now()-surveyEvery; r.idle || !r.tender.HasWork(r.operator.inForce) {
 		return
 	}
 	if next, reason := r.tender.Step(r.operator.inForce, status, r.journal.ledgers[model.ControlLane].Seal.Time); next != nil {
@@ -124,13 +125,15 @@ func (r *repair) cutPower() {
 
 // awaitWhole runs a function once no passing fault is left, and every lane has only healthy voters, as many as it began with.
 func (r *repair) awaitWhole(deadline time.Duration, then func()) {
-	r.status = nil
+	since := r.net.Now()
 	r.net.After(replaceAfter, func() {
 		short := func(lane *reprisev1.LaneStatus) bool {
-			return len(lane.Replicas) != r.replicas || slices.ContainsFunc(lane.Replicas, func(s *reprisev1.ReplicaStatus) bool { return s.Learner || !s.Healthy })
+			return len(lane.Replicas) != r.replicas || slices.ContainsFunc(lane.Replicas, func(s *reprisev1.ReplicaStatus) bool {
+				return s.Learner || !s.Healthy || slices.ContainsFunc(r.dark, func(node model.NodeID) bool { return node.String() == s.Node })
+			})
 		}
 		switch {
-		case r.status != nil && !slices.ContainsFunc(r.status.Lanes, short) && r.net.Now() > r.faultsEnd:
+		case r.surveyedAt > since && !slices.ContainsFunc(r.status.Lanes, short) && r.net.Now() > r.faultsEnd:
 			then()
 		case r.net.Now() > deadline:
 			r.violated(Progress, "the lanes are not whole %v after losing %v: %s", repairedWithin, r.dark, r.journal.describe())

@@ -121,7 +121,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 		w.notePassed(msg)
 	}
 	w.net.Filter = func(from, to actor.Addr, msg any) bool {
-		if !w.passes(from, to, msg) {
+		if w.journal.checkConsensus(from, to, msg); !w.passes(from, to, msg) {
 			return false
 		}
 		w.journal.noteOffer(to, msg)

@@ -2,7 +2,7 @@
 
 import itertools
 import json
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import httpx
 import pytest
@@ -12,6 +12,7 @@ from reprise._sender import Sender
 from reprise._transport import Transport
 
 REFUSALS = ("not_found", "permission_denied", "unauthenticated")
+HOPELESS = ("invalid_argument", "resource_exhausted")
 # "lost" is saved and tried again in the same call. "unanswered" is saved, and "down" is not, and both end the call.
 FATES = ("saved", "lost", "unanswered", "down", "interrupted", "internal", *REFUSALS)
 
@@ -34,7 +35,7 @@ class Lane(Transport):
     def _post(self, _method, _headers, body, *_):
         request, fate = json.loads(body), next(self.fates, "saved")
         stream = self.numbered.setdefault(request["session"], [])
-        for message in request["messages"] if fate not in ("down", *REFUSALS) else ():
+        for message in request["messages"] if fate not in ("down", *REFUSALS, *HOPELESS) else ():
             value = tuple(json.loads(message["payload"]["json"]))
             if message["seq"] == len(stream) + 1:
                 stream.append(value)
@@ -47,13 +48,16 @@ class Lane(Transport):
         yield httpx.Response(200, json={"epoch": 1})
 
 
+@pytest.mark.parametrize("moving", [False, True])
 @pytest.mark.parametrize("requests", [1, 2])
-def test_every_send_but_a_refused_one_is_saved_whole_once_and_in_order(monkeypatch, requests):
+def test_every_send_but_a_refused_one_is_saved_whole_once_and_in_order(monkeypatch, requests, moving):
     monkeypatch.setattr("reprise._sender._REQUEST_BYTES", 1)
     for fates in itertools.product(FATES, repeat=3):
         lane, owed = Lane(fates), []
         sender = Sender(lane, 1)
         for send in range(len(fates) + 1):
+            if moving:
+                sender = sender.successor()
             values = [(send, n) for n in range(requests)]
             try:
                 sender.send(values, 0, 0, 0, want_reply=False)
@@ -63,3 +67,23 @@ def test_every_send_but_a_refused_one_is_saved_whole_once_and_in_order(monkeypat
                 continue
             owed += values
         assert lane.saved == owed, fates
+
+
+@pytest.mark.parametrize("refusal", [*REFUSALS, *HOPELESS])
+def test_a_plain_refusal_leaves_a_sender_its_address(refusal):
+    sender = Sender(lane := Lane(["saved", refusal]), 1)
+    for n in range(3):
+        with pytest.raises(reprise.ApiError) if n == 1 else nullcontext():
+            sender.send([[n]], 0, 0, 0, want_reply=False)
+    assert list(lane.numbered.values()) == [[(0,), (2,)]]
+
+
+def test_a_send_of_many_requests_is_refused_whole_or_says_how_far_it_got(monkeypatch):
+    monkeypatch.setattr("reprise._sender._REQUEST_BYTES", 1)
+    sender = Sender(lane := Lane(["saved", "saved", "resource_exhausted"]), 1)
+    with pytest.raises(reprise.ApiError, match="has the number 9223372036854775808"):
+        sender.send([[0], [2**63]], 0, 0, 0, want_reply=False)
+    assert not lane.saved
+    with pytest.raises(reprise.ApiError, match="first 2 messages"):
+        sender.send([[-(2**63)], ["9" * 30], [2], [3]], 0, 0, 0, want_reply=False)
+    assert len(lane.saved) == 2

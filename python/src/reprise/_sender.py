@@ -1,7 +1,7 @@
 """Saves a client's messages to a job.
 
 A send that returns is saved. One that raises Unavailable or is interrupted is owed: all of it is saved before the next
-to its part. One that is refused is never sent again. A number that has left this process is given to no other message.
+to its part. One that is refused is never sent again. A number that may have been saved is given to no other message.
 """
 
 import operator
@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from ._fork import PerProcess
 from ._transport import Transport
-from ._wire import Json, encode_payload
+from ._wire import Json, check_ints, encode_payload
 from .errors import ApiError, Unavailable
 
 _REQUEST_BYTES = 1 << 20
@@ -65,6 +65,8 @@ class Sender(PerProcess):
     def _begin_afresh(self) -> None:
         self._acknowledged: dict[tuple[str, int], int] = {}
         self._owed: dict[int, list[_Piece]] = {}
+        self._earlier: list[Sender] = []
+        """Those that it has succeeded, and that owe messages."""
         self._saved_epoch = 0
         self._series: int | None = None
         self._last_was_risky = False
@@ -91,6 +93,11 @@ class Sender(PerProcess):
         part, key, tag = map(operator.index, (part, key, tag))
         common = {"job": self._job, "part": part, "key": key, "tag": tag, "wantReply": want_reply}
         payloads = [encode_payload(value) for value in values]
+        try:
+            for payload in payloads:  # The cluster would see only one request's worth at a time.
+                check_ints(payload.get("json", ""))
+        except OverflowError as error:
+            raise ApiError("invalid_argument", str(error)) from None
         risky = bool(series) and any(map(_is_risky, payloads))
         this = object()
         pieces = [_Piece(this, [common | {"payload": each} for each in group]) for group in _request_sized(payloads)]
@@ -99,6 +106,7 @@ class Sender(PerProcess):
                 self._transport.check_history(self._recovery, "this message was not sent")
                 self._owed.setdefault(part, []).extend(pieces)
                 listen()
+                self._settle_earlier()
                 self._settle(part, leave=len(pieces))
                 before, switched = self._saved_epoch, self._series not in (None, series)
                 if switched or risky or self._last_was_risky:
@@ -116,23 +124,45 @@ class Sender(PerProcess):
                     doubt = "the send may have been saved all the same, and is repeated before the next"
                     raise Unavailable("unavailable", f"{error}; {doubt}") from error
                 else:
-                    self._withdraw(part, this)
+                    saved = self._saved_of(part, pieces)
+                    self._withdraw(part, this, error)
+                    if saved:
+                        rest = f"the first {saved} messages of this send are saved, and the rest will not be sent"
+                        raise type(error)(error.code, f"{error}; {rest}") from error
                 raise
 
     def successor(self) -> "Sender":
         """Returns a sender of another session, whose messages follow all of this one's."""
         with self._lock:
-            for part in list(self._owed):
-                self._settle(part)
-            return Sender(self._transport, self._job, self.seen_epoch)
+            successor = Sender(self._transport, self._job, self.seen_epoch)
+            successor._earlier = [each for each in (*self._earlier, self) if any(each._owed.values())]
+            return successor
+
+    def _settle_earlier(self) -> None:
+        while self._earlier:
+            with (earlier := self._earlier[0])._lock:
+                for part in earlier._owed:
+                    earlier._settle(part)
+            self.seen_epoch = max(self.seen_epoch, earlier.seen_epoch)
+            del self._earlier[0]
 
     def earliest_epoch(self) -> int:
         """The next message is in this epoch or a later one."""
         return max(self.seen_epoch, self._transport.recently()[0])
 
-    def _withdraw(self, part: int, send: object) -> None:
+    def _saved_of(self, part: int, pieces: list[_Piece]) -> int:
+        """Counts the messages that are known to be saved."""
+        requests = [piece.request for piece in pieces if piece.request]
+        return sum(
+            message["seq"] <= self._acknowledged.get((request["session"], part), 0)
+            for request in requests
+            for message in request["messages"]
+        )
+
+    def _withdraw(self, part: int, send: object, refusal: ApiError) -> None:
         owed = self._owed[part]
-        if any(piece.request for piece in owed if piece.send is send):  # A lane lets no number be skipped.
+        # A lane lets no number be skipped. Programs know a client by its session, so that stays if it can.
+        if _in_doubt([piece for piece in owed if piece.send is send], refusal):
             self.session = secrets.token_hex(16)
         owed[:] = [piece for piece in owed if piece.send is not send]
 
@@ -146,10 +176,10 @@ class Sender(PerProcess):
                 self._save(part, piece, request)
             except ApiError as error:
                 if error.code in _HOPELESS:
-                    self._withdraw(part, piece.send)
+                    self._withdraw(part, piece.send, error)
                 if error.code != "failed_precondition":
                     raise
-                self._withdraw(part, piece.send)
+                self._withdraw(part, piece.send, error)
                 advice = "the job's records show whether it arrived, and nothing after it has been sent"
                 raise ApiError(error.code, f"an interrupted send is too old to be repeated safely; {advice}") from error
             del owed[0]
@@ -183,6 +213,11 @@ def _may_be_saved(pieces: list[_Piece], refusal: ApiError) -> bool:
     """Says whether some of a send may be saved in spite of a refusal, and a later attempt could save the rest."""
     if refusal.code in _HOPELESS or refusal.code == "failed_precondition":
         return False
+    return _in_doubt(pieces, refusal)
+
+
+def _in_doubt(pieces: list[_Piece], refusal: ApiError) -> bool:
+    """Says whether they have had any attempt but one that was surely refused."""
     calls = sum(piece.calls for piece in pieces)
     return calls > 1 or (calls == 1 and (refusal._repeated or refusal.code in _UNDECIDED))
 

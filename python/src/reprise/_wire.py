@@ -16,6 +16,7 @@ MAX_PAYLOAD_BYTES = 4 << 20
 # In a payload, the floats that JSON lacks are these strings, spelt just so. The json module has its own words for them.
 _FLOAT_NAMES = {"NaN": r'"\u004eaN"', "Infinity": r'"+\u0049nf"', "-Infinity": r'"-\u0049nf"'}
 _STRING_OR_WORD = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|-?Infinity')
+_LONG_DIGITS = re.compile(r"(?<![0-9])[0-9]{19}")
 
 
 def encode_json(value: object, *, allow_nan: bool = False) -> str:
@@ -42,6 +43,18 @@ def encode_payload(value: object) -> dict[str, str]:
     if len(content) > MAX_PAYLOAD_BYTES:
         raise ValueError(f"a message of {len(content)} bytes is over the limit of {MAX_PAYLOAD_BYTES}; split it")
     return {"raw": base64.b64encode(content).decode()} if isinstance(value, bytes) else {"json": content.decode()}
+
+
+def check_ints(text: str) -> None:
+    """Raises OverflowError if JSON has a whole number that no program could read."""
+
+    def check(digits: str) -> None:
+        if len(digits) > 20 or not -(2**63) <= int(digits) < 2**63:
+            advice = "an int lies between -2^63 and 2^63-1; send it as a string or a float"
+            raise OverflowError(f"a message has the number {digits[:40]}, and {advice}")
+
+    if _LONG_DIGITS.search(text):
+        json.loads(text, parse_int=check)
 
 
 def decode_payload(payload: Json | None) -> Any:

@@ -11,3 +11,5 @@
 **Tests.** `TestSharingCanBeReadOnlyNameAProjectAndBeUndone`, `TestRepliesFromTheLogEndWithSharing`.
 
 **Cost.** A Go session ends, for all its jobs, when one that is no longer shared replies to it.
+
+**A service's replies** still vanished at a node that had not taken the message, since it looked for callers only among jobs that the client may see. It now also looks into those that the request lists as written (`TestAnotherNodeHearsTheServiceOfAJobThatWasUnshared`).

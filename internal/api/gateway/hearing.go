@@ -82,6 +82,8 @@ func (h *heardJobs) suspend(s *search) {
 type hearing struct {
 	g     *Gateway
 	named map[uint64]bool
+	// written has the jobs that the sessions claim to have written to. That is looked into even if they have been unshared since.
+	written map[uint64]bool
 	// linked, if set, has the only jobs that can be heard, each with the epoch before which none of the others can have called it.
 	linked map[uint64]model.Epoch
 	tapes  *semaphore.Weighted
@@ -227,7 +229,7 @@ func (s *search) meet(ctx context.Context, jobs []uint64, epoch model.Epoch) (tr
 		}
 		s.trails[id] = &trail{id: id, job: job, visible: right > noRight, after: epoch, through: epoch, callers: map[uint64]model.Epoch{}}
 		// The replying job may have been unshared since, and its replies must not then pass for a stranger's.
-		for part := 0; part < job.parts && (right > noRight || id == s.job) && patience.Err() == nil; part++ {
+		for part := 0; part < job.parts && (right > noRight || id == s.job || s.hearing.written[id]) && patience.Err() == nil; part++ {
 			probes.Go(func() error {
 				if g.probe(patience, s.session, model.CellOf(model.JobID(id), part, job.lanes)) == nil {
 					return s.wroteTo(id)
@@ -237,7 +239,7 @@ func (s *search) meet(ctx context.Context, jobs []uint64, epoch model.Epoch) (tr
 		}
 	}
 	for _, id := range jobs {
-		if t := s.trails[id]; t.job.serves || t.visible {
+		if t := s.trails[id]; t.job.serves || t.visible || s.hearing.written[id] {
 			trails = append(trails, t)
 		}
 	}

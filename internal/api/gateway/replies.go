@@ -43,7 +43,9 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 		return err
 	}
 	// The session could as well name these, and their first replies here then need no search.
+	s.hearing.written = map[uint64]bool{}
 	for _, id := range req.Written[max(0, len(req.Written)-maxNames):] {
+		s.hearing.written[id] = true
 		s.hearing.named[id] = s.hearing.named[id] || g.known.get(access.CallerOf(ctx), id) != nil
 	}
 	ctx, stop := context.WithCancel(ctx)

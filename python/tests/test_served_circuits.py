@@ -1,20 +1,26 @@
 """What a served backend really runs of an estimator's circuits."""
 
+import threading
+import time
+
 import numpy as np
+import psutil
 import pytest
 from qiskit import QuantumCircuit, transpile
 from qiskit.exceptions import QiskitError
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import Operator
-from qiskit.transpiler import InstructionProperties, Target
+from qiskit.transpiler import CouplingMap, InstructionProperties, Target
 
+from reprise import provider
 from reprise._script import host
 from reprise.qiskit.agent import BackendDevice
 from reprise.qiskit.export import IN_PLACE_MARK
 from reprise.qiskit.folding import folded
 from reprise.qiskit.measuring import Planner
 from reprise.qiskit.target import GATES
+from reprise.qiskit.translation import Translation
 
 
 def line():
@@ -38,6 +44,25 @@ def test_a_circuit_that_must_stay_in_place_is_not_routed():
     assert device._native(listing([0, 2]), "far").count_ops()["cx"] == 4
     with pytest.raises(QiskitError, match="transpile for this device"):
         device._native(listing([0, 2]), "far", in_place=True)
+
+
+def command(seconds):
+    call = {"command": "1.0.1", "shots": 1, "inputs": {}, "stream": False, "fence": 1, "longest_shot": 1}
+    return provider.Command(call | {"deadline": time.time() + seconds}, threading.Event(), print)
+
+
+def test_a_long_routing_has_a_process_of_its_own_which_ends_with_the_window(monkeypatch):
+    monkeypatch.setattr(Translation, "here", None)
+    device = BackendDevice("line", GenericBackendV2(127, coupling_map=CouplingMap.from_line(127), noise_info=False))
+    near, far = listing(*[[0, 1]] * 1000), listing(*[[0, 2]] * 1000)
+    routed = device._native(near, "near", True, command(300))
+    assert (routed.name, routed.count_ops()["cx"], "h" in routed.count_ops()) == ("near", 1000, False)
+    with pytest.raises(QiskitError, match="qubits that stay"):
+        device._native(far, "far", True, command(300))
+    others = set(psutil.Process().children())
+    with pytest.raises(provider.Abandoned):
+        device._native(far, "far", False, command(0))
+    assert set(psutil.Process().children()) <= others
 
 
 @pytest.mark.parametrize("physical", [False, True])

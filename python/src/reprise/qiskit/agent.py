@@ -18,18 +18,18 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
-from qiskit import QuantumCircuit, transpile
+from qiskit import QuantumCircuit
 from qiskit.exceptions import QiskitError
 from qiskit.providers import BackendV2, JobV1
-from qiskit.transpiler import TranspilerError, generate_preset_pass_manager
 from qiskit.transpiler.passes import GatesInBasis
 
 from .. import provider
 from .._wire import Json
 from ..errors import RepriseError
 from .export import IN_PLACE_MARK
-from .listing import circuit_of, fenced, shot_reader, written_bits
+from .listing import circuit_of, shot_reader, written_bits
 from .target import describe
+from .translation import Translation
 
 _LONGEST_POLL_S = 0.5
 _FETCH_RETRIES = 3
@@ -123,7 +123,7 @@ class BackendDevice(provider.Device):
         kept = command.shots if memory else min(command.shots, 1 << len(measured))
         if kept * bits > _MAX_RESULT_BITS:
             raise provider._misfit("the result would take too much of the device's memory", _MAX_RESULT_BITS // bits)
-        circuit = self._native(command.circuit, command.id, IN_PLACE_MARK in command.program)
+        circuit = self._native(command.circuit, command.id, IN_PLACE_MARK in command.program, command)
         command.check(self._shot_seconds + self._duration(circuit))
         job = self.backend.run(circuit, **(self._run_options | {"shots": command.shots} | memory))
         result = _awaited(job, command)
@@ -139,27 +139,16 @@ class BackendDevice(provider.Device):
             random.shuffle(shots)
         return provider.Sampled(list(map(functools.cache(shot_reader(command.circuit)), shots)))
 
-    def _native(self, listing: Json, name: str, in_place: bool = False) -> QuantumCircuit:
-        """Nothing is optimised: gates that cancel may be the experiment, and like circuits must get like noise."""
+    def _native(
+        self, listing: Json, name: str, in_place: bool = False, command: provider.Command | None = None
+    ) -> QuantumCircuit:
         circuit = circuit_of(listing, name)
         found: dict[str, Any] = {}
         GatesInBasis(target=self.backend.target)(circuit, found)
         if found["all_gates_in_basis"]:
             return circuit
-        circuit = circuit_of(listing | {"instructions": fenced(listing["instructions"])}, name)
-        translated = functools.partial(transpile, circuit, self.backend, optimization_level=0)
-        if not self.backend.coupling_map:
-            return translated()
-        if not (listing["physical"] or in_place):
-            placing = generate_preset_pass_manager(1, self.backend)
-            placing.init, placing.optimization = generate_preset_pass_manager(0, self.backend).init, None
-            return placing.run(circuit)
-        try:
-            return translated(initial_layout=range(circuit.num_qubits), routing_method="none" if in_place else None)
-        except TranspilerError as error:
-            if not in_place:
-                raise
-            raise QiskitError(f"mitigation needs qubits that stay; transpile for this device ({error})") from error
+        translation = Translation.of(self.backend, listing, name, in_place)
+        return translation.apart(command) if command and translation.is_long else translation.here()
 
     def _duration(self, circuit: QuantumCircuit) -> float:
         try:

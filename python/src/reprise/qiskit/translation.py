@@ -1,0 +1,123 @@
+"""Turns a listed circuit into a backend's own gates.
+
+Nothing is optimised: gates that cancel may be the experiment, and like circuits must get like noise.
+Routing keeps the interpreter's lock, for minutes at worst, so a long one has a process of its own.
+"""
+
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from qiskit import QuantumCircuit
+from qiskit.exceptions import QiskitError
+from qiskit.providers import BackendV2
+from qiskit.transpiler import Target, TranspilerError, generate_preset_pass_manager
+
+from .. import provider
+from .._wire import Json
+from .listing import circuit_of, fenced
+
+# A gate may need a swap for each qubit. So many take about as long as a process needs to start.
+_LONG_SWAPS = 100_000
+# Taking in a routed circuit keeps the lock too, for a few seconds at this size.
+_MAX_ROUTED_BYTES = 32 << 20
+_POLL_S = 0.05
+
+
+@dataclass(frozen=True)
+class Translation:
+    """All that it takes of the backend can be sent to another process."""
+
+    target: Target
+    plugins: Json
+    listing: Json
+    name: str
+    in_place: bool
+
+    @classmethod
+    def of(cls, backend: BackendV2, listing: Json, name: str, in_place: bool) -> "Translation":
+        asked = {stage: getattr(backend, f"get_{stage}_stage_plugin", None) for stage in ("translation", "scheduling")}
+        plugins = {f"{stage}_method": get() for stage, get in asked.items() if get}
+        return cls(backend.target, plugins, listing, name, in_place)
+
+    @property
+    def is_long(self) -> bool:
+        swaps = _joins(self.listing["instructions"]) * (self.target.num_qubits or 0)
+        return swaps > _LONG_SWAPS and bool(self.target.build_coupling_map())
+
+    def here(self) -> QuantumCircuit:
+        circuit = circuit_of(self.listing | {"instructions": fenced(self.listing["instructions"])}, self.name)
+        options = {"target": self.target, **self.plugins}
+        passes = generate_preset_pass_manager(0, **options)
+        if not self.target.build_coupling_map():
+            return passes.run(circuit)
+        if not (self.listing["physical"] or self.in_place):
+            placing = generate_preset_pass_manager(1, **options)
+            placing.init, placing.optimization = passes.init, None
+            return placing.run(circuit)
+        options |= {"initial_layout": range(circuit.num_qubits), "routing_method": "none" if self.in_place else None}
+        try:
+            return generate_preset_pass_manager(0, **options).run(circuit)
+        except TranspilerError as error:
+            if not self.in_place:
+                raise
+            raise QiskitError(f"mitigation needs qubits that stay; transpile for this device ({error})") from error
+
+    def apart(self, command: provider.Command) -> QuantumCircuit:
+        """Ends with the command's window, even if this process has ended before."""
+        with tempfile.TemporaryFile() as given, tempfile.TemporaryFile() as made:
+            with suppress(Exception):  # The other process then finds nothing that it can read.
+                pickle.dump(self, given)
+            given.seek(0)
+            arguments = [sys.executable, "-m", __name__, str(max(command.deadline - time.time(), 0) + 1)]
+            environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+            # A Ctrl-C at the provider's terminal gives commands time to finish.
+            process = subprocess.Popen(arguments, stdin=given, stdout=made, env=environment, process_group=0)
+            try:
+                while process.returncode is None:
+                    with suppress(subprocess.TimeoutExpired):
+                        process.wait(_POLL_S)
+                    command.check()
+            finally:
+                process.kill()
+                process.wait()
+            if process.returncode or made.seek(0, os.SEEK_END) > _MAX_ROUTED_BYTES:
+                raise QiskitError("the circuit is too large to be routed here; transpile it for this device")
+            made.seek(0)
+            if isinstance(result := pickle.load(made), str):
+                raise QiskitError(result)
+            return self.here() if result is None else result
+
+
+def _joins(instructions: Sequence[Json] | None) -> int:
+    """About how many gates on two qubits they come to."""
+    gates = (each for each in instructions or () if each["name"] not in ("barrier", "delay", "measure"))
+    return sum(
+        max(len(each.get("qubits", ())) - 1, 0) ** 3 + _joins(each.get("body")) + _joins(each.get("else"))
+        for each in gates
+    )
+
+
+def _main() -> None:
+    signal.setitimer(signal.ITIMER_REAL, float(sys.argv[1]))
+    with os.fdopen(os.dup(1), "wb") as made:
+        os.dup2(2, 1)  # A plugin may print.
+        translation = None
+        with suppress(Exception):  # The target may hold a class that only the provider's program has.
+            translation = pickle.load(sys.stdin.buffer)
+        try:
+            result = translation and translation.here()
+        except QiskitError as error:
+            result = error.message
+        pickle.dump(result, made)
+
+
+if __name__ == "__main__":
+    _main()

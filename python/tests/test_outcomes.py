@@ -30,7 +30,8 @@ def odd(grid, tmp_path_factory):  # noqa: F811
 @pytest.fixture
 def run(client, odd):  # noqa: F811
     def run(device, program, shots, stream=False):
-        with client.session("odd/" + device, 2) as session:
+        # Only many shots are to meet a window's end. On a busy machine, any would.
+        with client.session("odd/" + device, 2 if shots == MANY else 60) as session:
             return session.submit([program], shots=shots, stream=stream).result(60)[0]
 
     return run

@@ -53,6 +53,9 @@ type Command struct {
 	// together is how many shots must fit in the window for any to be kept.
 	together int
 	streamed int
+	// row is set in a sweep, and began or went on under those settings.
+	row      *runner.Row
+	settings []byte
 	// packing, if set, takes the shots instead of the journal.
 	packing *runner.Row
 	// lostShot says why a shot could not be reported. It is the command's outcome, whatever Run returns.
@@ -73,8 +76,15 @@ func (c *Command) LongestShot() float64 { return c.task.LongestShot(c.together) 
 // It waits while the journal is behind, and returns an error once the command is to stop. It is not safe for concurrent use.
 // A shot that no program could read, such as one with a whole number from 2⁶³, fails the command.
 func (c *Command) Shot(values map[string]any) error {
-	if c.device.Streams && c.Stream && c.packing == nil { // The shot was taken just now, and is an answer of its own.
-		c.task.SetSettings(c.device.status.Load().settings)
+	switch latest := c.device.status.Load().settings; {
+	case !c.device.Streams: // Its shots were not taken just now.
+	case c.row != nil:
+		if !bytes.Equal(latest, c.settings) {
+			c.row.NoteSettings(latest)
+		}
+		c.settings = latest
+	case c.Stream:
+		c.task.SetSettings(latest)
 	}
 	return cmp.Or(c.report(values), c.task.Work().Err())
 }
@@ -197,6 +207,7 @@ func (dev *device) carryOut(c *Command) ([]byte, error) {
 	t, status := c.task, dev.status.Load()
 	t.Shots.Store(-1)
 	t.SetSettings(status.settings)
+	c.settings = status.settings
 	if c.Shots < 1 || c.Shots > quantum.MaxShots {
 		return nil, fmt.Errorf("shots is %d; it must be from 1 to %d", c.Shots, quantum.MaxShots)
 	}

@@ -32,7 +32,7 @@ func (dev *device) runRow(c *Command, r runner.Request) (*runner.Row, error) {
 		}
 	}
 	row := new(runner.Row)
-	if r.Packed {
+	if c.row = row; r.Packed {
 		c.Stream, c.packing = true, row
 	}
 	outcome, err := dev.carryOut(c)

@@ -11,3 +11,5 @@
 **Test.** `test_a_circuit_that_must_stay_in_place_is_not_routed`, `test_mitigated_circuits_ask_to_stay_in_place`.
 
 **Cost and limits.** A provider's own compiler must heed the comment itself. A script with a record of format 1 or 2 sends the circuits that it did, with their twirls and folds.
+
+**`reanalyse`** still could, for a run that only twirled. Such a run now notes whether its device may have to route it, and is then not corrected (`test_readout_is_not_corrected_afterwards_if_qubits_may_have_moved`).

@@ -28,6 +28,23 @@ def count(name):
         time.sleep(0.005)
 
 
+class Wandering(provider.Device):
+    """Takes each shot under another bias than the last, which is its bit."""
+
+    bias, checks = 0, 0
+
+    def run(self, command):
+        for n in range(command.shots):
+            self.bias, seen = n % 2, self.checks
+            while n and self.checks < seen + 2:
+                time.sleep(0.02)
+            command.shot(bits=str(self.bias))
+
+    def check(self):
+        self.checks += 1
+        return provider.Status(settings={"bias": self.bias})
+
+
 class Dial(provider.Device):
     def run(self, command):
         count(command.id)
@@ -247,6 +264,8 @@ def backends():
 
 if kind == "dial":
     provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster)
+elif kind == "wandering":
+    provider.serve([Wandering("q", 1, streams=True)], node, cluster)
 elif kind == "tally":
     provider.serve([tally()], node, cluster)
 elif kind == "odd":

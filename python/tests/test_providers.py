@@ -28,6 +28,7 @@ import reprise
 import reprise.cirq
 from reprise.qiskit import Estimator, Sampler, get_backend
 from reprise.qiskit.agent import BackendDevice, _awaited, serve
+from reprise.qiskit.errors import CannotRun
 
 FLIP = "qubit[2] q; bit[2] c; x q[0]; c = measure q;"
 ENDLESS = "qubit q; bit c; while (!c) { z q; c = measure q; } x q; c = measure q;"
@@ -80,6 +81,30 @@ def test_a_device_of_the_kit_streams_fails_and_recovers(client, dial):
     assert any("the laser is off" in fault.detail for fault in client.faults(job=session.id))
     assert next(session.job.commands()).settings == {"laser": "on"}
     assert session.job.replay().identical
+
+
+def test_an_outcome_and_a_row_name_all_settings_that_their_shots_were_taken_under(tmp_path_factory, cluster):
+    grid = Cluster(cluster.binary, tmp_path_factory.mktemp("own"))  # Its device would change what other tests get.
+    try:
+        for _ in provide("wandering", grid, tmp_path_factory):
+            commands = [reprise.Command("bit c; c = measure $0;", packed=packed) for packed in (False, True)]
+            with grid.operator.session("wandering/q") as session:
+                outcomes = session.submit(commands, shots=3, stream=True).result(60)
+    finally:
+        grid.stop()
+    for outcome in *outcomes, *outcomes[1].rows:
+        assert [each["bias"] for each in (outcome.settings, *outcome.later_settings)] == [0, 1, 0]
+
+
+def test_readout_is_not_corrected_afterwards_if_qubits_may_have_moved(client, lab):
+    backend, far = get_backend("lab/line", client=client), QuantumCircuit(5)
+    far.cx(0, 2)
+    calibration = Estimator(backend, {"resilience_level": 1}).run([(transpile(far, backend), "ZZZZZ")]).result(60)
+    estimator = Estimator(backend, {"twirling": {"enable_measure": True}, "default_shots": 256})
+    fitted, loose = (transpile(far, each, initial_layout=range(5)) for each in (backend, None))
+    assert estimator.run([(fitted, "IIIIZ")]).result(60).reanalyse(calibration=calibration)[0].data.stds > 0
+    with pytest.raises(CannotRun, match="may have moved"):
+        estimator.run([(loose, "IIIIZ")]).result(60).reanalyse(calibration=calibration)
 
 
 def test_a_command_that_outlasts_its_window_is_tried_once(client, dial):

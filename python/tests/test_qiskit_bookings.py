@@ -54,6 +54,15 @@ def test_a_booking_is_joined_only_if_its_device_meets_the_needs(client):
         assert reprise.cirq.Sampler(client=client, needs=needs).run(measured).outcome.device.startswith("alpha/")
 
 
+def test_a_run_takes_the_one_of_several_booked_devices_that_meets_its_needs(client):
+    with client.book_together(["quantum"] * 3, 600) as sessions:
+        providers = {each.hold().device.partition("/")[0] for each in sessions}
+        assert len(providers) == 2
+        for provider in providers:
+            job = get_backend(client=client, needs={"providers": [provider]}).run(one())
+            assert job.result(30).device.startswith(provider) and job.batch.session.id == sessions[0].id
+
+
 def test_cirq_asks_for_a_device_that_has_its_physical_qubits(client, monkeypatch):
     qubit, asked, submit = cirq.LineQubit(0), [], reprise.Session._submit_alone
     monkeypatch.setattr(reprise.Session, "_submit_alone", lambda *given: asked.append(given[-1]) or submit(*given))

@@ -10,6 +10,8 @@ const (
 	// rowRoom bounds a streamed row, so that a program can pass it on in one message.
 	rowRoom        = 2 << 20
 	advisedRowRoom = rowRoom * advisedTenths / 10
+	// settingsRoom bounds a row's later settings, so that they do not make it too large.
+	settingsRoom = (rowRoom - advisedRowRoom) / 2
 
 	bitsPerDigit = 4
 )
@@ -25,6 +27,9 @@ type Row struct {
 	first   string
 	padding int
 	packed  []byte
+
+	laterSettings []string
+	settingsBytes int
 }
 
 func digitsFor(bits int) int { return max((bits+bitsPerDigit-1)/bitsPerDigit, 1) }
@@ -56,6 +61,16 @@ func (r *Row) Pack(shot string) error {
 	return nil
 }
 
+// NoteSettings adds the JSON of settings that have changed since the row began. Those that find no room are null.
+func (r *Row) NoteSettings(settings []byte) {
+	quoted, _ := json.Marshal(string(settings)) // Any string can be written.
+	if r.settingsBytes += len(quoted); r.settingsBytes <= settingsRoom && len(settings) > 0 {
+		r.laterSettings = append(r.laterSettings, string(settings))
+	} else if n := len(r.laterSettings); n == 0 || r.laterSettings[n-1] != "null" {
+		r.laterSettings = append(r.laterSettings, "null")
+	}
+}
+
 func (r *Row) put(digit int) { r.packed = append(r.packed, "0123456789abcdef"[digit]) }
 
 func (r *Row) encode(number int) []byte {
@@ -66,7 +81,8 @@ func (r *Row) encode(number int) []byte {
 		Registers []int           `json:"registers,omitempty"`
 		Packed    string          `json:"packed,omitempty"`
 		Extra     json.RawMessage `json:"extra,omitempty"`
-	}{Row: number, Shots: r.Shots, Counts: r.Counts, Packed: string(r.packed), Extra: r.Extra}
+		Later     []string        `json:"later_settings,omitempty"`
+	}{Row: number, Shots: r.Shots, Counts: r.Counts, Packed: string(r.packed), Extra: r.Extra, Later: r.laterSettings}
 	if r.packed != nil {
 		encoded.Counts = nil
 		for register := range strings.SplitSeq(r.first, " ") {

@@ -65,9 +65,13 @@ class OwnBookings(PerProcess):
             names = [target["device"] for target in targets]
             if window.device in names:
                 return names.index(window.device)
-            # Of several sessions that asked for any device, only the job knows which got this one.
-            if "quantum" in names and (device == "quantum" or names.count("quantum") == 1):
+            if names.count("quantum") == 1:
                 return names.index("quantum")
+            # Of several sessions that asked for any device, only the job knows which got this one.
+            for key, name in enumerate(names):
+                with suppress(TimeoutError, JobEnded, DeviceError):
+                    if name == "quantum" and self._session(job, args, key).hold(_PATIENCE_S).device == window.device:
+                        return key
         return None
 
     def _session(self, job: int, args: Json, key: int) -> Session:

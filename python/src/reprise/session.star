@@ -43,6 +43,9 @@ SHOTS_REPLY_BYTES = 500000
 SHOT_BYTES = 80
 BYTES_PER_JSON = 32
 
+# Settings that are longer than this are compared once in an epoch, and not at each shot.
+SHORT_SETTINGS = 4096
+
 # A queued request takes this much besides its commands.
 REQUEST_BYTES = 1024
 
@@ -122,10 +125,19 @@ def answer(request, task, value = None, error = None):
     request.value.setdefault("error" if body["error"] else "ran", body["error"] or True)
     reply(request.origin, body, tag = request.tag)
 
-def note_settings(request, task, m):
+def settings_of(m):
+    return getattr(m, "settings", None) or "null"  # a cluster of an earlier release gives none
+
+def has_new_settings(request, m):
+    told, text = request.value["told"], settings_of(m)
+    if len(text) > SHORT_SETTINGS and len(text) == len(told["settings"]) and told.get("at") == now():
+        return False
+    told["at"] = now()
+    return text != told["settings"]
+
+def note_settings(request, task, text):
     """Lists the settings that a task's shots were taken "under". They may be large, so a request's commands share one reply until it changes."""
     told = request.value.setdefault("told", {"settings": None, "count": 0})
-    text = getattr(m, "settings", None) or "null"  # a cluster of an earlier release gives none
     is_new = text != told["settings"]
     if is_new:
         told.update(settings = text, count = told["count"] + 1)
@@ -201,8 +213,8 @@ def take_shot(request, task, m):
             task["oversized"] = task["oversized"] or json_bytes(shot, MAX_REPLY_BYTES) > MAX_REPLY_BYTES
     if task["oversized"]:
         return
-    if task["done"] == task["before"]:  # a piece has one set of settings
-        note_settings(request, task, m)
+    if task["done"] == task["before"] or has_new_settings(request, m):
+        note_settings(request, task, settings_of(m))
     if m.noisy:
         task["noisy"] = True
         task["distrusted"].append(task["done"])
@@ -313,7 +325,7 @@ def take_outcome(args, request, task, m, error, counts):
         return end_rows(args, request, task, error, counts)
     task["noisy"] = task["noisy"] or m.noisy
     if not error:
-        note_settings(request, task, m)
+        note_settings(request, task, settings_of(m))
     if task["oversized"]:
         answer(request, task, error = TOO_LARGE)
         return False

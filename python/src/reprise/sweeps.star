@@ -41,9 +41,12 @@ def take_row(request, task, m):
     shots = task["command"]["shots"]
     if not task["done"]:
         reply(request.origin, {"index": task["index"], "label": task["command"]["label"]}, tag = request.tag)
-    note_settings(request, task, m)
-    part = {key: entry for key, entry in m.value.items() if key != "row" and key != "shots"}
-    body = dict(index = task["index"], row = task["done"] // shots, device = task["device"], part = part, under = task.get("under", [])[-1:])
+    later, under = m.value.get("later_settings"), []
+    for text in [settings_of(m)] + (later if type(later) == "list" else []):
+        note_settings(request, task, text if type(text) == "string" else "null")
+        under.append(task["under"][-1])
+    part = {key: entry for key, entry in m.value.items() if key not in ("row", "shots", "later_settings")}
+    body = dict(index = task["index"], row = task["done"] // shots, device = task["device"], part = part, under = under)
     if task["done"] % shots:
         body["from"] = task["done"] % shots
 

@@ -11,6 +11,7 @@ from typing import Any, Self, Unpack
 from qiskit import QuantumCircuit
 from qiskit.providers import BackendV2, Options
 from qiskit.transpiler import CouplingMap, Target
+from qiskit.transpiler.passes import CheckMap
 from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from .._amending import Tags, named_tags, texts_of
@@ -114,6 +115,17 @@ class RepriseBackend(BackendV2):
     def _may_place_qubits(self) -> bool:
         """Whether a device may have to choose the physical qubits of a circuit that has no layout."""
         return self.target.build_coupling_map() is not None or not self._is_described
+
+    def _may_move_qubits(self, circuit: QuantumCircuit) -> bool:
+        """Whether a device may measure other physical qubits than the circuit says."""
+        if not self._may_place_qubits():
+            return False
+        joins = any(len(each.qubits) > 2 and not each.is_directive() for each in circuit.data)
+        if circuit.layout is None or not self._is_described or joins:
+            return True
+        found: Json = {}
+        CheckMap(self.target)(circuit, found)
+        return not found["is_swap_mapped"]
 
     def _target_for_aer(self) -> Target:
         qubits = self.target.num_qubits  # That reads the description.

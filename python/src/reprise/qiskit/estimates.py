@@ -62,6 +62,8 @@ class Estimates:
         """The numbers, among the run's noise factors, of those that are wanted."""
         if self._how.measure_mitigation and not self._plan["metadata"].get("twirling", {}).get("enable_measure"):
             raise CannotRun("readout can be corrected only in a run with measure_mitigation or twirling.enable_measure")
+        if self._how.measure_mitigation and self._plan.get("routed"):
+            raise CannotRun("the device may have moved this run's qubits; to correct readout, transpile for the device")
         ran = list(self._plan.get("mitigation", {}).get("noise_factors", [1.0]))
         if missing := [each for each in self._how.noise_factors if each not in ran]:
             raise CannotRun(f"the run took no shots at the noise factors {missing}; it has {ran}")

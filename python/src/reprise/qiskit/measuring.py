@@ -70,6 +70,7 @@ class Planner:
         self._random = np.random.default_rng(0 if self._is_plain else options.seed_estimator)
         self._as_recorded = host.FORMAT in (1, 2)
         """A script of an earlier release must make the requests that are in its record."""
+        self.allows_routing = not (self.mitigates or self._as_recorded)
         self._numbers = self._most_shots = 0
         self.measured: dict[bool, tuple[QuantumCircuit, set[int]]] = {}
         """For circuits on physical qubits, and for the others: the widest, emptied, and all qubits that are read."""

@@ -289,7 +289,10 @@ class Estimator(_Primitive, BaseEstimatorV2):
         if planner.mitigates and pub.circuit.layout is None and self.backend._may_place_qubits():
             problem = f"circuit {pub.circuit.name!r} has no layout, so mitigation's circuits could get different qubits"
             raise CannotRun(f"{problem}; transpile it for one device, or with an initial_layout")
-        return pub, *planner.plan(n, pub)
+        plan, commands = planner.plan(n, pub)
+        if planner.allows_routing and "twirls" in plan and self.backend._may_move_qubits(pub.circuit):
+            plan["routed"] = True
+        return pub, plan, commands
 
 
 def _check_covers(calibration: Calibration, planner: Planner, backends: Sequence[RepriseBackend]) -> None:

@@ -28,11 +28,13 @@ const (
 	spareFolder = "catalog/"
 )
 
+// Freeze returns a table once it covers so many segments, or history.ErrBehind.
+type Freeze func(ctx context.Context, segments uint64) (*runs.Frozen, error)
+
 // Copier keeps a recent copy of one replica's table in the archive.
 type Copier struct {
 	Archiver *Archiver
-	// Freeze returns the table once it covers so many segments, or history.ErrBehind.
-	Freeze func(ctx context.Context, segments uint64) (*runs.Frozen, error)
+	Freeze   Freeze
 
 	// writing guards sound, which has the SHA-256 of each run that this process has read back since soundSince, by its key.
 	writing    sync.Mutex
@@ -84,11 +86,12 @@ func (c *Copier) Copy(ctx context.Context, segments uint64) (runs.Mark, error) {
 	return runs.Mark(table.Copy.Mark), c.shelve(store.Steady(ctx), table, segments)
 }
 
-// CopyTwice is Copy, and returns a second copy for the record that follows base. It reads every byte of both back, since history is then deleted.
-func (c *Copier) CopyTwice(ctx context.Context, segments uint64, base *historypb.Horizon) (*historypb.TableCopy, error) {
+// CopyTwice is Copy for the table that freeze returns, and returns a second copy for the record that follows base.
+// It reads every byte of both back, since history is then deleted.
+func (c *Copier) CopyTwice(ctx context.Context, freeze Freeze, segments uint64, base *historypb.Horizon) (*historypb.TableCopy, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	table, err := c.Freeze(ctx, segments)
+	table, err := freeze(ctx, segments)
 	if err != nil {
 		return nil, err
 	}

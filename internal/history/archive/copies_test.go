@@ -77,7 +77,7 @@ func checkCopies(t *testing.T, location string) {
 
 	// The horizon trusts no earlier reading.
 	noError(t, kept.store.Write(t.Context(), copies.runKey(latest.Runs[3]), store.Bytes(file.Bytes())))
-	spare, err := restarted.CopyTwice(t.Context(), counts[3], nil)
+	spare, err := restarted.CopyTwice(t.Context(), restarted.Freeze, counts[3], nil)
 	noError(t, err)
 	want(4, math.MaxUint64, math.MaxUint64)
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -94,7 +95,7 @@ func (a *Archive) jobsLack(ctx context.Context, extent []uint64) (lacks Lacks, _
 	return lacks, err
 }
 
-// eachFile looks for the files that receipts name, and for those of the kept jobs.
+// eachFile looks for the files that receipts name, for those of the kept jobs, and for those whose claims are there.
 func (s *stocktaking) eachFile(ctx context.Context, extent []uint64) error {
 	a := s.archive
 	looking, ctx := errgroup.WithContext(ctx)
@@ -120,7 +121,31 @@ func (s *stocktaking) eachFile(ctx context.Context, extent []uint64) error {
 	for some := range slices.Chunk(s.record.GetFiles(), mostNamed) {
 		looking.Go(func() error { return s.lookFor(ctx, some) })
 	}
+	for holder := a; holder != nil; _, holder = holder.descent() {
+		jobs, err := holder.list(ctx, holder.key(jobFolderPrefix))
+		if err != nil && !isGone(err) {
+			return cmp.Or(looking.Wait(), err)
+		}
+		for _, job := range jobs {
+			looking.Go(func() error { return s.lookInto(ctx, holder, "job-"+job+"/") })
+		}
+	}
 	return looking.Wait()
+}
+
+// lookInto looks for the files whose claims are in a job's folder. The receipts of earlier releases name none.
+func (s *stocktaking) lookInto(ctx context.Context, holder *Archive, folder string) error {
+	names, err := holder.list(ctx, holder.key("files/"+folder))
+	if errors.Is(err, syscall.ENOTDIR) {
+		return nil // a stray file
+	}
+	var files []string
+	for _, name := range names {
+		if match := claimName.FindStringSubmatch(name); match != nil && match[1] == "" {
+			files = append(files, folder+name)
+		}
+	}
+	return cmp.Or(err, s.lookFor(ctx, files))
 }
 
 func (s *stocktaking) lookFor(ctx context.Context, files []string) error {

@@ -179,6 +179,7 @@ func (b *Board) take(name string, notice proto.Message) {
 			b.known.Growth = notice
 		}
 	case *journalpb.Token:
+		notice.Revoked = true // Its writer may have had the token as it was before.
 		b.known.Tokens = append(b.known.Tokens, notice)
 	}
 }

@@ -39,7 +39,7 @@ func TestARestoredArchiveInheritsRevocations(t *testing.T) {
 	noError(t, from.Board(old, "old").Post(t.Context(), Notices{Tokens: []*journalpb.Token{{Id: "olga"}}}))
 	noError(t, own.InheritRevocations(t.Context(), "restored", from))
 	got, err := own.Board(restored, "restored").Read(t.Context())
-	if noError(t, err); len(got.Tokens) != 1 || got.Tokens[0].Id != "olga" {
+	if noError(t, err); len(got.Tokens) != 1 || got.Tokens[0].Id != "olga" || !got.Tokens[0].Revoked {
 		t.Errorf("the archive has %v", got.Tokens)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 // The plan holds every node of one restore to the lineage that the first one drew, and to the history that it saw. A later restore with the
@@ -22,6 +23,8 @@ import (
 const (
 	planKey        = "restore-plan"
 	restoredPrefix = "restored-"
+	// A cluster that runs archives some of each lane in growsWithin, even if it is idle.
+	growsWithin = 80 * time.Second
 )
 
 // ErrUsed marks an archive that an earlier restore has had.
@@ -74,10 +77,30 @@ func (a *Archive) UnfinishedRestore(ctx context.Context, from, lineage string, n
 	}) {
 		return nil, fmt.Errorf("archive %s %w, whose cluster has run", a.location, ErrUsed)
 	}
-	if again {
-		mostGrowth = 0
+	if lineage = cmp.Or(lineage, plan.Parent); again {
+		// An interrupted drill goes on with its copy. Once the old cluster has stopped, a restore must have all that it did.
+		copying := !slices.Contains(done, node.String()) && slices.ContainsFunc(written, isInheritedFolder)
+		if err := a.checkSource(ctx, plan.Origin, from, lineage, 0); !errors.Is(err, ErrUsed) || !copying || !grows(ctx, from, plan.Origin.Lineage) {
+			return plan, err
+		}
 	}
-	return plan, a.checkSource(ctx, plan.Origin, from, cmp.Or(lineage, plan.Parent), mostGrowth)
+	return plan, a.checkSource(ctx, plan.Origin, from, lineage, mostGrowth)
+}
+
+func isInheritedFolder(name string) bool { return strings.TrimSuffix(name, "/")+"/" == inheritedFolder }
+
+// grows reports whether a lineage gains history while it is watched, and so whether its cluster runs.
+func grows(ctx context.Context, location, lineage string) bool {
+	old, first, err := OpenAt(ctx, location, &historypb.Origin{Lineage: lineage})
+	if err != nil || old.Close() != nil {
+		return false
+	}
+	for end := time.Now().Add(growsWithin); ctx.Err() == nil && time.Now().Before(end); history.Sleep(ctx, time.Second) {
+		if now, err := latestIn(ctx, location, first); err == nil && now.Epoch > first.Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSource returns an ErrUsed unless a restore that began now would have an origin's history, and at most so much more.

@@ -103,10 +103,15 @@ func (c *Catalog) Freeze(ctx context.Context, atLeast model.Epoch, lostForGood b
 	c.Secure(ctx, atLeast)
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if c.store == nil || c.saved < atLeast || c.store.gap != nil && !c.store.gap.Expired && !lostForGood {
-		return nil, history.ErrBehind
-	} else if m := c.store.mending; !m.saved && (!lostForGood || !cluster.Damaged(m.failure)) {
+	if c.store == nil || c.saved < atLeast {
 		return nil, history.ErrBehind
 	}
-	return c.store.Freeze()
+	return c.store.freezeIfWhole(lostForGood)
+}
+
+func (s *store) freezeIfWhole(lostForGood bool) (*runs.Frozen, error) {
+	if s.gap != nil && !s.gap.Expired && !lostForGood || !s.mending.saved && (!lostForGood || !cluster.Damaged(s.mending.failure)) {
+		return nil, history.ErrBehind
+	}
+	return s.Freeze()
 }

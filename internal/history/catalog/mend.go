@@ -48,7 +48,7 @@ func (c *Catalog) mend(ctx context.Context, table *runs.Table, changes chan<- fu
 	for rest := retryAfter; ctx.Err() == nil; rest = min(2*rest, time.Minute) {
 		erased, err := erasedIn(ctx, table)
 		if err == nil {
-			err = c.deriveResults(ctx, erased, func(job uint64, result *reprisev1.Payload) {
+			err = c.deriveResults(ctx, &view{store: &store{Table: table}}, erased, func(job uint64, result *reprisev1.Payload) {
 				change(func(s *store) { s.restoreResult(job, result) })
 			})
 		}
@@ -86,7 +86,7 @@ func erasedIn(ctx context.Context, table *runs.Table) (erased []*reprisev1.Job, 
 }
 
 // deriveResults passes over the jobs that have expired, and goes on after damage.
-func (c *Catalog) deriveResults(ctx context.Context, jobs []*reprisev1.Job, found func(job uint64, result *reprisev1.Payload)) (damage error) {
+func (c *Catalog) deriveResults(ctx context.Context, saved *view, jobs []*reprisev1.Job, found func(job uint64, result *reprisev1.Payload)) (damage error) {
 	for len(jobs) > 0 {
 		head, err := c.src.Head(ctx)
 		if err != nil {
@@ -98,10 +98,8 @@ func (c *Catalog) deriveResults(ctx context.Context, jobs []*reprisev1.Job, foun
 				count++
 			}
 			err = rederive.Results(ctx, c.src, jobs[:count], found)
-		} else if !grid.Expired(job, uint64(head.Horizon)) && !job.Unstarted {
-			if err = rederive.LoggedResult(ctx, c.src, job, found); errors.Is(err, history.ErrExpired) {
-				err = nil
-			}
+		} else if err = c.deriveOld(ctx, saved, job, head.Horizon, found); errors.Is(err, history.ErrExpired) {
+			err = nil
 		}
 		if jobs = jobs[count:]; err != nil && !cluster.Damaged(err) {
 			return err
@@ -109,6 +107,20 @@ func (c *Catalog) deriveResults(ctx context.Context, jobs []*reprisev1.Job, foun
 		damage = cmp.Or(damage, err)
 	}
 	return damage
+}
+
+// deriveOld is for a job that ended by the horizon.
+func (c *Catalog) deriveOld(ctx context.Context, saved *view, job *reprisev1.Job, horizon model.Epoch, found func(uint64, *reprisev1.Payload)) error {
+	if job.Spec.GetArray() != nil {
+		result, err := c.gather(ctx, saved, job)
+		if err == nil {
+			found(job.Id, result)
+		}
+		return err
+	} else if grid.Expired(job, uint64(horizon)) || job.Unstarted {
+		return nil
+	}
+	return rederive.LoggedResult(ctx, c.src, job, found)
 }
 
 // restoreResult has the job saved again too, which puts its result into the columns.

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/starts"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
@@ -108,5 +110,32 @@ func TestErasedResultsAreMendedBeforeTheCatalogIsCopied(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnArraysErasedResultIsGatheredAgainBehindTheHorizon(t *testing.T) {
+	j, files := journaltest.New(1, 1), disk.NewMem(1)
+	program, _, err := cell.CompileUnder(j.Rules, "job.star", []byte("def main(args):\n    return args['text'] * 10000 + 'z' * (1 // args['ok'])\n"))
+	check(t, err)
+	j.Control(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: &journalpb.Submit{
+		Owner: "ada", Spec: &reprisev1.JobSpec{Hold: true, Array: &reprisev1.Array{Size: 3}}, Program: program, ProgramHash: starts.ProgramHash(program),
+		Plan: &journalpb.Plan{Items: `{"text":"a","ok":1}` + "\n" + `{"text":"b","ok":0}` + "\n" + `{"text":"cc","ok":1}`},
+	}}})
+	j.Run(40)
+	c, stop := runToEnd(t, files, j, j.Epoch())
+	want := ask(t, c, jobQuery(1), j.Epoch()).Jobs[0].Result.GetJson()
+	stop()
+	table, err := runs.Open(files, folder)
+	check(t, err)
+	erased := []runs.Row{{Key: mendedKey}, {Key: runs.Key{Table: resultsTable, ID: 1}}, {Key: runs.Key{Table: resultsTable, ID: 4}}}
+	check(t, errors.Join(table.Write(erased, table.Mark()), table.Close()))
+
+	c, _ = runToEnd(t, files, &shaky{Journal: j, horizon: j.Epoch()}, j.Epoch())
+	historytest.Eventually(t, "a copy", func() bool {
+		frozen, err := c.Freeze(t.Context(), j.Epoch(), false)
+		return err == nil && frozen.Close() == nil
+	})
+	if got := ask(t, c, jobQuery(1), j.Epoch()).Jobs[0].Result.GetJson(); got != want || len(want) < 30_000 {
+		t.Errorf("the result has %d bytes, and had %d", len(got), len(want))
 	}
 }

@@ -39,3 +39,22 @@ func Seed(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf
 	}
 	return s.gap, errors.Join(err, s.Close(), ctx.Err())
 }
+
+// AsOf is Seed and then Freeze, for a catalog of just that epoch.
+func AsOf(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf, segments uint64, epoch model.Epoch, lostForGood bool) (*runs.Frozen, error) {
+	for reached := model.Epoch(0); ; {
+		if _, err := Seed(ctx, fs, src, copies, segments, epoch, false); err != nil {
+			return nil, err
+		}
+		s, err := openStore(fs)
+		if err != nil {
+			return nil, err
+		} else if s.opened.Epoch == epoch {
+			defer s.Close()
+			return s.freezeIfWhole(lostForGood)
+		} else if err := s.Close(); err != nil || s.opened.Epoch == reached {
+			return nil, errors.Join(err, fmt.Errorf("the catalog cannot be derived beyond epoch %d", reached))
+		}
+		reached = s.opened.Epoch
+	}
+}

@@ -34,10 +34,12 @@ type Collector struct {
 	Source  *cluster.Source
 	// Catalog must know of every hold.
 	Catalog Catalog
-	// Archived returns once a restore would reach an epoch.
+	// Archived returns once a restore would reach an epoch, or ErrStalled.
 	Archived func(ctx context.Context, through model.Epoch) error
 	// SecureCatalog archives two copies of the catalog that reach an epoch, and returns the one for the record after base.
 	SecureCatalog func(ctx context.Context, through model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error)
+	// SecureCatalogAsOf is the same for the catalog as it was at that very epoch, which it derives.
+	SecureCatalogAsOf func(ctx context.Context, epoch model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error)
 	// Known returns the latest record that the node has read, or nil. Look first reads the archive's, if the node has yet to.
 	Known func() *historypb.Horizon
 	Look  func(ctx context.Context)
@@ -45,19 +47,28 @@ type Collector struct {
 
 // Collect returns once the archive holds nothing that had expired by a state of the journal's horizon.
 func (c *Collector) Collect(ctx context.Context, wanted *journalpb.GridHorizon) error {
-	ctx = store.Steady(ctx)
-	for {
+	ctx = store.Freeing(store.Steady(ctx))
+	for ctx.Err() == nil {
 		base, err := Own(ctx, c.Archive, c.Source)
 		if err != nil {
 			return err
 		}
 		if c.Archive.Wrote(base) && base.ChangedEpoch >= wanted.ChangedEpoch {
-			c.Source.Announce(ctx, model.Epoch(base.Epoch)) // so that no new replay begins earlier
-			return c.Archive.Sweep(ctx)
-		} else if err := c.advance(ctx, base, wanted); err != nil {
+			return c.sweep(ctx, base)
+		}
+		if err = c.advance(ctx, base, wanted); errors.Is(err, ErrStalled) {
+			err = c.free(ctx, base, wanted, err)
+		}
+		if err != nil {
 			return err
 		}
 	}
+	return ctx.Err()
+}
+
+func (c *Collector) sweep(ctx context.Context, record *historypb.Horizon) error {
+	c.Source.Announce(ctx, model.Epoch(record.Epoch)) // so that no new replay begins earlier
+	return c.Archive.Sweep(ctx)
 }
 
 // advance proposes the record after base.
@@ -82,6 +93,11 @@ func (c *Collector) advance(ctx context.Context, base *historypb.Horizon, wanted
 		return fmt.Errorf("each of the %d checkpoints after epoch %d %w", len(stride)-1, next.Epoch, archive.ErrUnsound)
 	}
 	next.Catalog = copied
+	return c.propose(ctx, base, next)
+}
+
+// propose gives a record what it keeps of the time before it, and creates it.
+func (c *Collector) propose(ctx context.Context, base, next *historypb.Horizon) (err error) {
 	if next.Extracts, err = thin(ctx, c.Archive, base, next); err != nil {
 		return err
 	} else if err := c.copyOut(ctx, base, next); err != nil {
@@ -144,7 +160,7 @@ func (c *Collector) planAt(ctx context.Context, known *census, base *historypb.H
 		return nil, err
 	}
 	next := &historypb.Horizon{Number: base.GetNumber() + 1, Epoch: at.Epoch, Time: at.Time, Hash: at.Hash}
-	if next.Jobs, err = c.keptJobs(ctx, known, base, at, horizon); err != nil {
+	if next.Jobs, err = c.keptJobs(ctx, known, base, at, max(horizon, at.Epoch)); err != nil {
 		return nil, err
 	}
 	// Otherwise a restore could bring back a job or a hold whose inputs are gone.
@@ -168,7 +184,13 @@ func (c *Collector) Preview(ctx context.Context, from, to uint64, present model.
 		return nil, err
 	}
 	known := &census{catalog: c.Source.Catalog, epoch: present}
-	next, err := c.plan(ctx, known, base, epochs, to)
+	// It waits only for a checkpoint that the archive has yet to get.
+	next, _, err := c.planAsArchived(ctx, known, base, to)
+	if err != nil || next.Epoch < uint64(slices.Max(epochs)) {
+		if later, failure := c.plan(ctx, known, base, epochs, to); err != nil || !errors.Is(failure, ErrStalled) {
+			next, err = later, failure
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

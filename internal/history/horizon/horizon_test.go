@@ -143,6 +143,10 @@ func (c cluster) cancel(job *reprisev1.Job) *reprisev1.Job {
 // sendLate returns once a job that has ended has logged the rejection of a message.
 func (c cluster) sendLate(job *reprisev1.Job) {
 	c.archived()
+	c.rejectOne(job)
+}
+
+func (c cluster) rejectOne(job *reprisev1.Job) {
 	request := &reprisev1.LogsRequest{Job: job.Id}
 	before := len(c.Logs(request))
 	_, err := client.Call(c.Context(), c.Client, client.API.Send, &reprisev1.SendRequest{Session: fmt.Sprint(before), Messages: []*reprisev1.ClientMessage{{Job: job.Id, Seq: 1}}})

@@ -27,6 +27,13 @@ import (
 // archived returns a new checkpoint, once a restore would reach it.
 func (c cluster) archived() model.Epoch {
 	c.Helper()
+	return c.archivedIn("")
+}
+
+func originOf(lineage string) *historypb.Origin { return &historypb.Origin{Lineage: lineage} }
+
+func (c cluster) archivedIn(lineage string) model.Epoch {
+	c.Helper()
 	epoch, err := operator.Checkpoint(c.Context(), c.Client)
 	c.must(err)
 	_, err = c.History().Await(c.Context(), epoch+1)
@@ -35,7 +42,7 @@ func (c cluster) archived() model.Epoch {
 	c.must(err)
 	historytest.Eventually(c.T, "the archive", func() bool {
 		time.Sleep(50 * time.Millisecond)
-		kept, at, err := archive.OpenAt(c.Context(), c.ArchiveLocation(), nil)
+		kept, at, err := archive.OpenAt(c.Context(), c.ArchiveLocation(), originOf(lineage))
 		return err == nil && kept.Close() == nil && at.Epoch >= uint64(epoch)
 	})
 	return epoch

@@ -14,14 +14,21 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/catalog"
+	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
 	// reachEvery is how often a collector looks whether the archive has caught up.
 	reachEvery                         = 250 * time.Millisecond
 	firstLookWithin, firstRecordWithin = 2 * time.Second, 5 * time.Second
+	// An archive has stalled if it stands still for refusedFor while it fails this node, or for stalledAfter, which allows for a large upload.
+	refusedFor, stalledAfter = 3 * time.Second, 5 * time.Minute
+	// earlierCatalog is a folder of the keeper's that holds one while a record is made.
+	earlierCatalog = "earlier-catalog"
 )
 
 // knownHorizon is the latest of the archive's records that the node has read.
@@ -138,6 +145,10 @@ func (k *Keeper) Collector(checkpoint func(context.Context) error) *horizon.Coll
 			if err != nil {
 				return nil, err
 			}
+			// A full archive has no room for a copy that no restore could use.
+			if k.cannotArchive() {
+				through = max(through, model.Epoch(r.index.Status().Position.GetEpoch()))
+			}
 			if err := k.awaitArchived(ctx, through, checkpoint); err != nil {
 				return nil, err
 			}
@@ -146,9 +157,25 @@ func (k *Keeper) Collector(checkpoint func(context.Context) error) *horizon.Coll
 			if err != nil {
 				return nil, err
 			}
-			return r.copier.CopyTwice(ctx, max(segment.Number+1, r.index.Closed()), base)
+			return r.copier.CopyTwice(ctx, r.freeze, max(segment.Number+1, r.index.Closed()), base)
 		},
+		SecureCatalogAsOf: k.secureCatalogAsOf,
 	}
+}
+
+func (k *Keeper) secureCatalogAsOf(ctx context.Context, epoch model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error) {
+	r, err := k.wholeControl()
+	if err != nil {
+		return nil, err
+	}
+	segment, err := r.index.Find((*historypb.Position).GetEpoch, uint64(epoch))
+	if err := cmp.Or(err, k.dir.RemoveAll(earlierCatalog)); err != nil {
+		return nil, err
+	}
+	copied, err := r.copier.CopyTwice(ctx, func(ctx context.Context, segments uint64) (*runs.Frozen, error) {
+		return catalog.AsOf(ctx, disk.Sub(k.dir, earlierCatalog), k.source, k.archive.Copies(model.ControlLane), segments, epoch, k.archive.AcceptedLoss())
+	}, segment.Number+1, base)
+	return copied, errors.Join(err, k.dir.RemoveAll(earlierCatalog))
 }
 
 // wholeControl returns the control lane's replica, if its catalog knows of every hold.
@@ -182,11 +209,16 @@ func (k *Keeper) wholeCatalog(ctx context.Context, query *journalpb.Query, atLea
 }
 
 func (k *Keeper) awaitArchived(ctx context.Context, through model.Epoch, checkpoint func(context.Context) error) error {
-	for asked := false; ; asked = true {
+	last, since := model.Epoch(0), time.Now()
+	for asked := false; ctx.Err() == nil; asked = true {
 		if reached, err := k.archive.Reach(ctx); err != nil || reached >= through {
 			return err
 		} else if _, err := k.source.Await(ctx, through+1); err != nil {
 			return err
+		} else if reached > last {
+			last, since = reached, time.Now()
+		} else if still := time.Since(since); still > stalledAfter || still > refusedFor && k.cannotArchive() {
+			return fmt.Errorf("%w after epoch %d; if it is full, move the horizon further, or give it room", horizon.ErrStalled, reached)
 		}
 		if !asked {
 			if err := checkpoint(ctx); err != nil {
@@ -195,4 +227,16 @@ func (k *Keeper) awaitArchived(ctx context.Context, through model.Epoch, checkpo
 		}
 		history.Sleep(ctx, reachEvery)
 	}
+	return ctx.Err()
+}
+
+func (k *Keeper) cannotArchive() bool {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	for _, r := range k.replicas {
+		if r.archiver.Problem() != nil {
+			return true
+		}
+	}
+	return false
 }

@@ -123,3 +123,25 @@ func TestARestoreSoonAfterAnInterruptedDrillHasAllTheHistory(t *testing.T) {
 		t.Errorf("after an earlier release's drill: %v", err)
 	}
 }
+
+func TestADrillThatWasInterruptedInItsCopyGoesOnBesideTheOldCluster(t *testing.T) {
+	t.Parallel()
+	shape := local.Shape{Archive: "archive", Lanes: 1, Workers: 2}
+	old, c := newCluster(t, shape), newCluster(t, shape)
+	old.Start(old.Nodes()...)
+	old.Submit(relay, relayOf(1<<30))
+	awaitArchived(t, old, 1)
+	o := restore.Options{From: old.ArchiveLocation(), Archive: c.ArchiveLocation(), Topology: c.Topology(), Node: c.Nodes()[0], Dir: t.TempDir(), Cluster: c.ID, Copy: true}
+	drill, err := restore.Node(t.Context(), o)
+	marks, _ := filepath.Glob(filepath.Join(o.Archive, "*", "inherited-whole"))
+	for _, mark := range append(marks, filepath.Join(o.Archive, "restored-journal-1")) {
+		if err := errors.Join(err, os.Remove(mark)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	awaitArchived(t, old, uint64(drill.Epoch))
+	o.Dir = t.TempDir()
+	if end, err := restore.Node(t.Context(), o); err != nil || end != drill {
+		t.Errorf("the repeat ends at %v, and the drill at %v: %v", end, drill, err)
+	}
+}

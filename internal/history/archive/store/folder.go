@@ -65,7 +65,7 @@ func (f *folder) ReadRange(ctx context.Context, key string, offset, size uint64)
 }
 
 func (f *folder) Create(ctx context.Context, key string, data []byte) error {
-	return f.write(ctx, key, Bytes(data), nameOnce)
+	return f.write(Freeing(ctx), key, Bytes(data), nameOnce) // Such objects are small, and some tell of revocations.
 }
 
 func (f *folder) Write(ctx context.Context, key string, fill func(io.Writer) error) error {
@@ -102,7 +102,11 @@ func (f *folder) write(ctx context.Context, key string, fill func(io.Writer) err
 	}
 	if err = fill(watchedFile{ctx, f.watchdog, file}); err == nil {
 		err = f.watchdog.do(ctx, func() error {
-			if err := errors.Join(file.Sync(), file.Close(), ctx.Err()); err != nil {
+			err := file.Sync()
+			if err == nil && ctx.Value(freeingKey{}) == nil {
+				err = leavesReserve(file)
+			}
+			if err := errors.Join(err, file.Close(), ctx.Err()); err != nil {
 				return err
 			}
 			return f.inside(ctx, func(root *os.Root) error { return name(root, temporary, key) })

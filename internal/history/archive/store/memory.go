@@ -8,7 +8,10 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 )
+
+const memoryScheme = "memory://"
 
 var (
 	// memories has each Memory by its location, so that code which is given only a location finds it.
@@ -23,6 +26,8 @@ type Memory struct {
 	mu      sync.Mutex
 	objects map[string][]byte
 	fault   Fault
+	// dates is nil unless they are kept.
+	dates map[string]time.Time
 }
 
 // Fault is asked before each call, under the store's lock. A write that it fails still takes effect if lands is set, as when an answer is lost.
@@ -30,7 +35,7 @@ type Fault func(key string, writes bool) (lands bool, _ error)
 
 // NewMemory returns an empty store, which Open finds at its location until it is released.
 func NewMemory() (_ *Memory, release func()) {
-	m := &Memory{location: fmt.Sprint("memory://", memoryCount.Add(1)), objects: map[string][]byte{}}
+	m := &Memory{location: fmt.Sprint(memoryScheme, memoryCount.Add(1)), objects: map[string][]byte{}}
 	memories.Store(m.location, m)
 	return m, func() { memories.Delete(m.location) }
 }
@@ -40,6 +45,19 @@ func (m *Memory) SetFault(fault Fault) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = fault
+}
+
+// KeepDates has the store read the clock at each write. Otherwise all its objects are old.
+func (m *Memory) KeepDates() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dates = map[string]time.Time{}
+}
+
+func (m *Memory) put(key string, data []byte) {
+	if m.objects[key] = data; m.dates != nil {
+		m.dates[key] = time.Now()
+	}
 }
 
 // Objects returns what the store holds. Their bytes must not be changed.
@@ -117,7 +135,7 @@ func (m *Memory) ReadRange(_ context.Context, key string, offset, size uint64) (
 func (m *Memory) Create(_ context.Context, key string, data []byte) error {
 	return m.call(key, true, func() {
 		if _, exists := m.objects[key]; !exists {
-			m.objects[key] = bytes.Clone(data)
+			m.put(key, bytes.Clone(data))
 		}
 	})
 }
@@ -128,5 +146,5 @@ func (m *Memory) Write(_ context.Context, key string, fill func(io.Writer) error
 	if err := fill(&object); err != nil {
 		return err
 	}
-	return m.call(key, true, func() { m.objects[key] = object.Bytes() })
+	return m.call(key, true, func() { m.put(key, object.Bytes()) })
 }

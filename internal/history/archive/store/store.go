@@ -50,8 +50,8 @@ type Store interface {
 
 // Open returns the store in a folder, or at a URL. It makes no request, so a node starts while its store is down.
 func Open(location string) (Store, error) {
-	if memory, found := memories.Load(location); found {
-		return memory.(*Memory), nil
+	if memory := openMemory(location); memory != nil {
+		return memory, nil
 	}
 	if strings.HasPrefix(location, "s3://") {
 		return &bucket{url: location}, nil

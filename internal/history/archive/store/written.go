@@ -33,5 +33,12 @@ func (f *folder) Written(ctx context.Context, key string) (time.Time, error) {
 	})
 }
 
-// Written implements Store. It has no clock, so all its objects are old.
-func (*Memory) Written(context.Context, string) (time.Time, error) { return time.Time{}, nil }
+// Written implements Store.
+func (m *Memory) Written(_ context.Context, key string) (time.Time, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, found := m.objects[key]; !found && m.dates != nil {
+		return time.Time{}, missing(key)
+	}
+	return m.dates[key], nil
+}

@@ -8,7 +8,6 @@ import (
 )
 
 func TestARewindKeepsAnUnshareThatTheArchiveHas(t *testing.T) {
-	t.Parallel()
 	knownbug.Fails(t, "it is shared again")
 	s := newSaga(t, "archive")
 	job := s.Wait(s.Submit(returnsOne, &reprisev1.JobSpec{ReadableBy: []string{"eve"}}))

@@ -12,6 +12,6 @@
 - **Why overdue.** A request must first wait an hour, and as long as it asks for. Otherwise a hog's request for a week would at once close that week to stated times.
 - **Measured.** In one run of 30 days on 48 devices, the worst long window waited 393 hours instead of 594, and the p99 was 63 instead of 68. Light runs' p99 rose from 2 h 43 min to 2 h 44 min. The 90 days have not been measured again.
 - **Not built.** Granting the turn at once would save its quota with no further rule, but its use would count days before it ran.
-- **What is left.** Windows that are already granted stay, so the first hole can be weeks away. An agent's start, or an outage when the earmark's time comes, still drops it.
+- **What is left.** Windows that are already granted stay, so the first hole can be weeks away, as a marked test shows. To end that, the grid would have to break those promises, or refuse short stated times on an idle device. An agent's start, or an outage when the earmark's time comes, still drops it.
   Only a device's first request gets one.
 - **Tests.** `grid/starving_test.go`.

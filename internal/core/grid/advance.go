@@ -11,7 +11,7 @@ import (
 
 // A window at a stated time is charged to the quota's period in which it starts. Until that period comes, the charge is an advance.
 
-// Advances are kept by the hour in which their windows start, so that they find their period if its length changes. It is part of the semantics.
+// Advances are kept by the hour in which their windows start. It is part of the semantics.
 const advanceGrain = model.Time(time.Hour)
 
 // laterPeriod returns the start of a project's period in which some time lies, or 0 unless that is still to come.
@@ -55,6 +55,39 @@ func addAdvance(project *journalpb.GridProject, period, amount int64) {
 	a := project.Advances[i]
 	if a.Used, a.Counted = a.Used+amount, false; a.Used <= 0 {
 		project.Advances = slices.Delete(project.Advances, i, i+1)
+	}
+}
+
+// chargeAhead charges a window to a later period, and returns the time of that advance.
+func chargeAhead(project *journalpb.GridProject, r *reservation, period, amount int64) int64 {
+	at := max(period, int64(r.Start-r.Start%advanceGrain))
+	addAdvance(project, at, amount)
+	return at
+}
+
+// refundStated takes back what a project has paid for stated times that are still to come, as its period is about to change.
+func (g *Grid) refundStated(project *journalpb.GridProject) (refunded []*reservation) {
+	for _, d := range g.devices.Values() {
+		for item := range d.held.From(g.now()) {
+			if r := item.Value; r.kind == statedTime && r.Start > g.now() && r.charged > 0 && g.payerOf(r.part.job, r.payment) == project {
+				g.preserve(r.part)
+				g.refund(r.part.job, r.payment, model.Time(r.charged))
+				refunded = append(refunded, r)
+			}
+		}
+	}
+	return refunded
+}
+
+// recharge charges those windows to their new periods, whatever the quota has left.
+func (g *Grid) recharge(project *journalpb.GridProject, refunded []*reservation) {
+	for _, r := range refunded {
+		g.turnPeriod(project)
+		if period := g.periodOf(project, r); period != 0 {
+			r.chargedSince = chargeAhead(project, r, period, r.charged)
+		} else {
+			project.Used, r.chargedSince = project.Used+r.charged, project.Since
+		}
 	}
 }
 

@@ -38,8 +38,12 @@ func (g *Grid) gapForBacklog(r *reservation, d *device, length model.Time) model
 	if lone := len(d.lines) == 1 && d.lines[0].Len() == 1; lone || g.dodged(d) || g.order.StaysFresh(user, held+length) {
 		return 0
 	}
-	if w := g.firstFor(d, anyLength); w == nil || g.order.Against(&w.Request, user, held) >= 0 {
+	w := g.firstFor(d, anyLength)
+	if w == nil || g.order.Against(&w.Request, user, held) >= 0 {
 		return 0
+	}
+	if times := w.Outweighs(user); times > 1 && g.Rules().WeighsGaps() {
+		length = model.Time(min(float64(max(length, firstMinute))*times, float64(Horizon)))
 	}
 	var work model.Time
 	for _, l := range d.lines {

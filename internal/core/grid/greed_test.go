@@ -18,11 +18,16 @@ func TestBookingJustInTimeLeavesTheQueueHalf(t *testing.T) {
 	for name, c := range map[string]struct {
 		length, notice model.Time
 		states         bool
+		// outweighed is by how much Ada's share passes the hog's.
+		outweighed float64
 	}{
-		"ten minutes":        {length: 600 * second, notice: 30 * second},
-		"under a minute":     {length: 55 * second, notice: 55 * second},
-		"stated ten minutes": {length: 600 * second, notice: 30 * second, states: true},
-		"stated hours ahead": {length: 60 * second, notice: 7200 * second, states: true},
+		"ten minutes":              {length: 600 * second, notice: 30 * second},
+		"under a minute":           {length: 55 * second, notice: 55 * second},
+		"stated ten minutes":       {length: 600 * second, notice: 30 * second, states: true},
+		"stated hours ahead":       {length: 60 * second, notice: 7200 * second, states: true},
+		"a small share":            {length: 120 * second, notice: 30 * second, outweighed: 3},
+		"a small share, far ahead": {length: 10 * second, notice: 3600 * second, outweighed: 3},
+		"a small share, stated":    {length: 120 * second, notice: 30 * second, states: true, outweighed: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ada := newThrong(t, 1)
@@ -30,6 +35,9 @@ func TestBookingJustInTimeLeavesTheQueueHalf(t *testing.T) {
 			ada.uses = func(model.JobID) model.Time { return 29 * second }
 			ada.admit(20, second, func(model.JobID) string { return "ada" })
 			ada.apply(submit("hog", "", program, &reprisev1.JobSpec{}))
+			if c.outweighed > 0 {
+				ada.apply(allot(&journalpb.Allotment{Name: "ada", Share: 1 + c.outweighed}))
+			}
 			var end, at, got model.Time
 			ada.stranger = func(w *journalpb.Granted) {
 				end, got = max(end, model.Time(w.End)), got+max(min(model.Time(w.End), epochs*second)-model.Time(w.Start), 0)
@@ -47,7 +55,7 @@ func TestBookingJustInTimeLeavesTheQueueHalf(t *testing.T) {
 					ada.reload(t)
 				}
 			}
-			if part := float64(got) / float64(epochs*second); part > 0.55 || part < 0.3 {
+			if part, due := float64(got)/float64(epochs*second), 1/(2+c.outweighed); part > 1.1*due || part < 0.6*due {
 				t.Errorf("the hog got %.2f of the device", part)
 			}
 		})

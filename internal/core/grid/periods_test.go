@@ -29,6 +29,7 @@ func TestStatedTimeFollowsAChangedPeriod(t *testing.T) {
 	}{
 		"shorter":                           {7 * day, day, day, [6]model.Time{0, 1, 0, 2, 0, 0}},
 		"shorter, once their week has come": {7 * day, day, 8 * day, [6]model.Time{0, 1, 0, 2, 0, 0}},
+		"shorter, within their own period":  {14 * day, day, day, [6]model.Time{0, 1, 0, 2, 0, 0}},
 		"longer":                            {day, 7 * day, day, [6]model.Time{3, 3, 3, 3, 3, 0}},
 		"longer, and no multiple":           {7 * day, 11 * day, 8 * day, [6]model.Time{1, 1, 2, 2, 2, 2}},
 	} {
@@ -48,5 +49,20 @@ func TestStatedTimeFollowsAChangedPeriod(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The window starts at 1:40, and periods of 90 minutes put it in the second.
+func TestStatedTimeFindsAPeriodThatIsNotWholeHours(t *testing.T) {
+	d := newDriver()
+	d.apply(agentStart(agentSource(1, 0), "p", 1), quota("ada", hour, hour), submit("ada", "", program, nil), requests(model.CellOf(1, 0, lanes), bookAt(1, 100*minute, minute)))
+	d.seal(second)
+	d.apply(quota("ada", hour, 90*minute))
+	d.seal(second)
+	for _, want := range []model.Time{0, minute} {
+		d.seal(70 * minute)
+		if got := model.Time(d.Query(&journalpb.Query{Kind: &journalpb.Query_Usage{Usage: true}}).Usage[0].Used); got != want {
+			t.Errorf("after %d minutes, %d are charged", d.now/minute, got/minute)
+		}
 	}
 }

@@ -26,8 +26,13 @@ func (g *Grid) setQuota(q *journalpb.Quota, seen uint64) reprisev1.Reason {
 		g.projects.Delete(q.Project)
 	case known:
 		g.turnPeriod(project)
+		var refunded []*reservation
+		if q.Period != project.Quota.Period && g.Rules().RechargesStatedTimes() {
+			refunded = g.refundStated(project)
+		}
 		project.Quota = q
 		g.deferAdvances(project)
+		g.recharge(project, refunded)
 	default:
 		g.projects.Set(q.Project, &journalpb.GridProject{Quota: q, Since: int64(g.now())})
 	}
@@ -123,9 +128,7 @@ func (g *Grid) pay(r *reservation, paid model.Time) {
 		return
 	}
 	if period := g.periodOf(project, r); period != 0 {
-		at := max(period, int64(r.Start-r.Start%advanceGrain))
-		addAdvance(project, at, due)
-		r.payment = j.payment(due, at)
+		r.payment = j.payment(due, chargeAhead(project, r, period, due))
 		return
 	}
 	g.turnPeriod(project)

@@ -106,7 +106,11 @@ func (g *Grid) furtherWindow(r *reservation, book *journalpb.Book, d *device, fr
 			return window, true
 		}
 	}
-	return g.windowAfterGap(r, book, d, from, max(most, firstMinute)+gapSlack)
+	gap := max(most, firstMinute) + gapSlack
+	if g.Rules().WeighsGaps() {
+		gap = max(gap, g.owedToQueue(r, book, d))
+	}
+	return g.windowAfterGap(r, book, d, from, gap)
 }
 
 func (g *Grid) windowAfterGap(r *reservation, book *journalpb.Book, d *device, from, gap model.Time) (spans.Span, bool) {

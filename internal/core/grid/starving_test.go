@@ -6,6 +6,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func joins(b *journalpb.Book) *journalpb.Request {
@@ -90,5 +91,23 @@ func TestAFarEarmarkOutlastsAnOutage(t *testing.T) {
 	}
 	if start == 0 || start > 24*hour+120*second {
 		t.Errorf("the turn starts after %d minutes", start/60/second)
+	}
+}
+
+// Before Ada asks for an hour, the hog has booked 10 ms in every half hour of three weeks.
+func TestTinyStatedWindowsThatAreHeldAlreadyDelayNoTurnForWeeks(t *testing.T) {
+	knownbug.Fails(t, "still waits")
+	c, served := newThrong(t, 1), false
+	c.stranger = func(w *journalpb.Granted) { served = served || model.Time(w.End-w.Start) == hour }
+	c.apply(submit("hog", "", program, &reprisev1.JobSpec{}), submit("ada", "", program, &reprisev1.JobSpec{}))
+	for id := uint64(1); id <= 21*48; id++ {
+		c.apply(requests(model.CellOf(1, 0, lanes), bookAt(id, model.Time(id)*hour/2, 10*ms)))
+	}
+	c.apply(requests(model.CellOf(2, 0, lanes), joins(queued(1, "p/0", hour, c.now))))
+	for c.now < 14*24*hour {
+		c.epoch(hour / 6)
+	}
+	if !served {
+		t.Error("after two weeks, it still waits")
 	}
 }

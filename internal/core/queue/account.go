@@ -75,6 +75,15 @@ func (q *Queue) Against(r *Request, other *Account, held model.Time) int {
 	return cmp.Compare(user.rank(), (other.use+more)/other.share)
 }
 
+// Outweighs returns how many times a request's share is that of another researcher, as Against compares them.
+func (r *Request) Outweighs(other *Account) float64 {
+	user := r.User()
+	if user.project != other.project {
+		user, other = user.project, other.project
+	}
+	return user.share / other.share
+}
+
 // StaysFresh reports whether a researcher's short requests would still be express after some more use.
 func (q *Queue) StaysFresh(user *Account, more model.Time) bool {
 	return user.use+float64(float64(more)*q.weight) < expressUse

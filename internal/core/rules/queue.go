@@ -19,3 +19,10 @@ func (s Set) KeepsUnpaidWaits() bool { return s.Version() >= 5 }
 // ResumesInKind says that what is left of a booked window stays one of its kind, though it is asked for at a stated time.
 // Before, it counted against its owner's stated hours, and so a long one was refused.
 func (s Set) ResumesInKind() bool { return s.Version() >= 5 }
+
+// RechargesStatedTimes says that a change of a quota's period charges each stated time that is still to come to its new period.
+// Before, one that was booked within its own period stayed in the present one, and others went by the hour of their start.
+func (s Set) RechargesStatedTimes() bool { return s.Version() >= 5 }
+
+// WeighsGaps says that a booker's gap grows with the share that the first request has over theirs. Before, any booker could take half of a device.
+func (s Set) WeighsGaps() bool { return s.Version() >= 5 }

@@ -32,6 +32,8 @@ type mixer struct {
 	answers  []model.Input
 	// zeal is how often each source of inputs is drawn. A lane that leaves some out goes further with the others.
 	zeal []int
+	// vouched leaves out wrong sends, which only semantics 3 let take effect.
+	vouched bool
 }
 
 func newMixer(seed uint64) *mixer {
@@ -287,6 +289,9 @@ func (m *mixer) trouble() model.Input {
 	case n < 12:
 		send := &journalpb.WrongSend{Kind: journalpb.WrongSend_Kind(m.IntN(3)), Cell: uint64(cell), Epoch: uint64(m.epoch), To: pick(g, 0, uint64(m.cell()))}
 		c.Kind = &journalpb.Control_Divergence{Divergence: &journalpb.Divergence{Cell: uint64(cell), Sends: pick(g, nil, []*journalpb.WrongSend{send})}}
+		if m.vouched {
+			c.GetDivergence().Sends = nil
+		}
 	case n < 20:
 		c.Kind = &journalpb.Control_Room{Room: pick[int64](g, 60<<10, 200<<10, 1<<30)}
 	case n < 30:

@@ -14,6 +14,7 @@ func TestDeletingAFaultChangesNoOutsiderAmongPlans(t *testing.T) {
 	for i := range uint64(*seeds / 4) {
 		seed := *firstSeed + i
 		m, d := newMixer(seed), newDriver()
+		m.vouched = true
 		var lane [][]model.Input
 		var seals []model.Seal
 		var with []*grid.Outcome

@@ -282,6 +282,9 @@ func (c *Cell) granted(g *journalpb.Granted) {
 	if r == nil || !r.pending() || c.declines(r, g) {
 		return
 	}
+	if r.window.device != "" { // It may have waited for that.
+		c.tellWait(r, true)
+	}
 	r.state, r.waitingSince = granted, 0
 	r.window = window{
 		device: g.Device, domain: g.Domain, agent: model.NodeID(g.Agent),

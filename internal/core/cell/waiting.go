@@ -49,16 +49,25 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 		}
 		return
 	}
-	if r.stalled = r.party.size > 0; notice.Paid || c.rules.KeepsUnpaidWaits() {
-		for _, member := range c.partyOf(r) {
-			if member == r || notice.HoldTogether {
-				c.keep(member.id)
-			}
+	r.stalled = r.party.size > 0
+	for _, member := range c.partyOf(r) {
+		switch {
+		case member != r && !notice.HoldTogether:
+		case notice.Paid:
+			c.keep(member.id)
+			r.refunded = c.rules.PaysForKeptWindows()
+		default:
+			c.tellWait(member, false)
 		}
-		r.refunded = c.rules.PaysForKeptWindows()
 	}
 	if anyDevice && w.at == 0 { // another device may come back first
 		c.timers.set(r, c.now+min(max(c.now-r.waitingSince, firstRetry), lastRetry))
+	}
+}
+
+func (c *Cell) tellWait(r *reservation, over bool) {
+	if c.rules.TellsUnpaidWaits() {
+		c.tell(&journalpb.Request{Kind: &journalpb.Request_Waits{Waits: &journalpb.Waits{Ids: []uint64{r.id}, Over: over}}})
 	}
 }
 

@@ -242,6 +242,7 @@ func (m *mixer) lateRequest() model.Input {
 	cell := m.cell()
 	return requests(cell, pick(m.generator, m.request(cell), m.laterRequest(cell, m.lastID[cell]),
 		&journalpb.Request{Kind: &journalpb.Request_Borrow{Borrow: true}},
+		&journalpb.Request{Kind: &journalpb.Request_Waits{Waits: &journalpb.Waits{Ids: []uint64{m.lastID[cell]}, Over: m.IntN(3) == 0}}},
 		&journalpb.Request{Kind: &journalpb.Request_Used{Used: &journalpb.Used{Device: m.device(0), Settings: pick(m.generator, "", "{}")}}},
 	))
 }

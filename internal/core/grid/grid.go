@@ -325,6 +325,8 @@ func (g *Grid) executeRequests(in *input) {
 			g.escalate(in.ordinal, p, kind.Escalate)
 		case *journalpb.Request_Abort:
 			g.abortPlans(p.job, kind.Abort.Fault, model.JobID(kind.Abort.LastJob))
+		case *journalpb.Request_Waits:
+			p.noteWaits(kind.Waits)
 		case *journalpb.Request_Idle:
 			g.idle(p, kind.Idle)
 		case *journalpb.Request_Used:

@@ -294,7 +294,7 @@ func (g *Grid) loadReservations(p *part, packed []byte, devices []*device) error
 			Span: spans.Span{Start: start, End: start + model.Time(fields[fieldLength])},
 			part: p, id: uint64(fields[fieldID]), device: devices[fields[fieldDevice]],
 			borrowed: flags&flagBorrowed != 0, supervised: flags&flagSupervised != 0, status: status(flags >> statusShift & twoBits),
-			kind: kind(flags >> kindShift & twoBits), nimble: flags&flagNimble != 0,
+			kind: kind(flags >> kindShift & twoBits), nimble: flags&flagNimble != 0, waits: flags&flagWaits != 0,
 			movable: flags&flagMovable != 0, spread: flags&flagSpread != 0,
 			stated: flags&flagStated != 0, awaited: flags&flagAwaited != 0, kept: flags&flagKept != 0, delayed: flags&flagDelayed != 0,
 			epoch: model.Epoch(fields[fieldEpoch]), fault: uint64(fields[fieldFault]),

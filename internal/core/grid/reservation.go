@@ -37,6 +37,8 @@ type reservation struct {
 	kind   kind
 	// kept says that its cell holds the place for the device's return.
 	kept bool
+	// waits says that its cell has not been granted it, by its own word.
+	waits bool
 	// listed says that it is among its agent's changes of this epoch.
 	listed bool
 	// unanswered says that its cell has stopped waiting for commands that its agent may have.

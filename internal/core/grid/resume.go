@@ -28,6 +28,14 @@ func (g *Grid) keep(p *part, ids []uint64) {
 	}
 }
 
+func (p *part) noteWaits(w *journalpb.Waits) {
+	for _, id := range w.GetIds() {
+		if r, held := p.held.Get(id); held {
+			r.waits = !w.Over
+		}
+	}
+}
+
 // resume places a reservation instead of an earlier one. All that it does not take of that one is forfeited.
 func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
 	old := g.reopen(r.part, book.Resume.Id)

@@ -240,8 +240,9 @@ const (
 	flagNimble
 	kindShift = iota
 	_         // and so does the kind
-	flagsEnd  = 1 << iota
-	twoBits   = 3
+	flagWaits = 1 << iota
+	flagsEnd
+	twoBits = 3
 )
 
 func flagIf(set bool, flag int64) int64 {
@@ -275,7 +276,7 @@ func (w *reservationPacker) pack(p *part) []byte {
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
 			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered) | flagIf(r.payer != 0, flagPayer) |
-			flagIf(len(r.refunded) > 0, flagRefunded) | flagIf(r.nimble, flagNimble)
+			flagIf(len(r.refunded) > 0, flagRefunded) | flagIf(r.nimble, flagNimble) | flagIf(r.waits, flagWaits)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}

@@ -191,7 +191,7 @@ func (g *Grid) followMembers() {
 
 // countUse follows the end of a window, or of its use. A turn was counted in full when it was granted.
 func (g *Grid) countUse(r *reservation) {
-	if r.kept || !g.Rules().QueuesFairly() {
+	if r.kept || r.waits && r.kind != turn || !g.Rules().QueuesFairly() {
 		return
 	}
 	j, used := r.part.job, r.Within(spans.Span{End: g.now()}).Length()

@@ -13,8 +13,8 @@ func (s Set) MovesWithNotice() bool { return s.Version() >= 4 }
 // ResumesWithinNeeds says that a booking takes the place of a lost window only on a device that meets its needs.
 func (s Set) ResumesWithinNeeds() bool { return s.Version() >= 5 }
 
-// KeepsUnpaidWaits says that a cell asks to keep every window that waits for its device. Before, one that no quota had paid for counted as use.
-func (s Set) KeepsUnpaidWaits() bool { return s.Version() >= 5 }
+// TellsUnpaidWaits says that a cell tells the grid while a window that no quota has paid for waits for its device. Before, that counted as use.
+func (s Set) TellsUnpaidWaits() bool { return s.Version() >= 5 }
 
 // ResumesInKind says that what is left of a booked window stays one of its kind, though it is asked for at a stated time.
 // Before, it counted against its owner's stated hours, and so a long one was refused.

@@ -93,6 +93,7 @@ type Request struct {
 	//	*Request_Reopen
 	//	*Request_Used
 	//	*Request_Abort
+	//	*Request_Waits
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -333,6 +334,15 @@ func (x *Request) GetAbort() *Abort {
 	return nil
 }
 
+func (x *Request) GetWaits() *Waits {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Waits); ok {
+			return x.Waits
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -443,6 +453,11 @@ type Request_Abort struct {
 	Abort *Abort `protobuf:"bytes,45,opt,name=abort,proto3,oneof"`
 }
 
+type Request_Waits struct {
+	// Since semantics 5.
+	Waits *Waits `protobuf:"bytes,46,opt,name=waits,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -487,6 +502,62 @@ func (*Request_Used) isRequest_Kind() {}
 
 func (*Request_Abort) isRequest_Kind() {}
 
+func (*Request_Waits) isRequest_Kind() {}
+
+// These windows wait for their devices, and so count as no use. Those that a quota has paid for are kept instead.
+type Waits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// They have been granted after all.
+	Over          bool `protobuf:"varint,2,opt,name=over,proto3" json:"over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waits) Reset() {
+	*x = Waits{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waits) ProtoMessage() {}
+
+func (x *Waits) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waits.ProtoReflect.Descriptor instead.
+func (*Waits) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Waits) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Waits) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
 // Ends the arrays and waiting jobs of the sender's group, which a fault has reached under abort_owner.
 type Abort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +570,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +582,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +595,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Abort) GetFault() uint64 {
@@ -555,7 +626,7 @@ type Used struct {
 
 func (x *Used) Reset() {
 	*x = Used{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +638,7 @@ func (x *Used) String() string {
 func (*Used) ProtoMessage() {}
 
 func (x *Used) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +651,7 @@ func (x *Used) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Used.ProtoReflect.Descriptor instead.
 func (*Used) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Used) GetDevice() string {
@@ -616,7 +687,7 @@ type Dodge struct {
 
 func (x *Dodge) Reset() {
 	*x = Dodge{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +699,7 @@ func (x *Dodge) String() string {
 func (*Dodge) ProtoMessage() {}
 
 func (x *Dodge) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +712,7 @@ func (x *Dodge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dodge.ProtoReflect.Descriptor instead.
 func (*Dodge) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Dodge) GetIds() []uint64 {
@@ -673,7 +744,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +756,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +769,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lost) GetFault() uint64 {
@@ -740,7 +811,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +823,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +836,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetId() uint64 {
@@ -796,7 +867,7 @@ type Starved struct {
 
 func (x *Starved) Reset() {
 	*x = Starved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +879,7 @@ func (x *Starved) String() string {
 func (*Starved) ProtoMessage() {}
 
 func (x *Starved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +892,7 @@ func (x *Starved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starved.ProtoReflect.Descriptor instead.
 func (*Starved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Starved) GetDevice() string {
@@ -859,7 +930,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +942,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +955,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Paused) GetDevice() string {
@@ -927,7 +998,7 @@ type PauseEnded struct {
 
 func (x *PauseEnded) Reset() {
 	*x = PauseEnded{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1010,7 @@ func (x *PauseEnded) String() string {
 func (*PauseEnded) ProtoMessage() {}
 
 func (x *PauseEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1023,7 @@ func (x *PauseEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseEnded.ProtoReflect.Descriptor instead.
 func (*PauseEnded) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PauseEnded) GetId() uint64 {
@@ -979,7 +1050,7 @@ type Together struct {
 
 func (x *Together) Reset() {
 	*x = Together{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1062,7 @@ func (x *Together) String() string {
 func (*Together) ProtoMessage() {}
 
 func (x *Together) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1075,7 @@ func (x *Together) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Together.ProtoReflect.Descriptor instead.
 func (*Together) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Together) GetBooks() []*Book {
@@ -1050,7 +1121,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1133,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1146,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Book) GetId() uint64 {
@@ -1204,7 +1275,7 @@ type Queued struct {
 
 func (x *Queued) Reset() {
 	*x = Queued{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1287,7 @@ func (x *Queued) String() string {
 func (*Queued) ProtoMessage() {}
 
 func (x *Queued) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1300,7 @@ func (x *Queued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Queued.ProtoReflect.Descriptor instead.
 func (*Queued) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Queued) GetPriority() int32 {
@@ -1274,7 +1345,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1357,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1370,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resume) GetId() uint64 {
@@ -1336,7 +1407,7 @@ type ReservationSet struct {
 
 func (x *ReservationSet) Reset() {
 	*x = ReservationSet{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1419,7 @@ func (x *ReservationSet) String() string {
 func (*ReservationSet) ProtoMessage() {}
 
 func (x *ReservationSet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1432,7 @@ func (x *ReservationSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationSet.ProtoReflect.Descriptor instead.
 func (*ReservationSet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReservationSet) GetIds() []uint64 {
@@ -1397,7 +1468,7 @@ type Escalate struct {
 
 func (x *Escalate) Reset() {
 	*x = Escalate{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1480,7 @@ func (x *Escalate) String() string {
 func (*Escalate) ProtoMessage() {}
 
 func (x *Escalate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1493,7 @@ func (x *Escalate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escalate.ProtoReflect.Descriptor instead.
 func (*Escalate) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Escalate) GetProcess() uint64 {
@@ -1457,7 +1528,7 @@ type Idle struct {
 
 func (x *Idle) Reset() {
 	*x = Idle{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1540,7 @@ func (x *Idle) String() string {
 func (*Idle) ProtoMessage() {}
 
 func (x *Idle) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1553,7 @@ func (x *Idle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idle.ProtoReflect.Descriptor instead.
 func (*Idle) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Idle) GetSent() []uint64 {
@@ -1512,7 +1583,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1595,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1608,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ended) GetState() reprisev1.JobState {
@@ -1571,7 +1642,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1654,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1667,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decisions) GetDecisions() []*Decision {
@@ -1640,7 +1711,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1723,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1736,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Decision) GetKind() isDecision_Kind {
@@ -2025,7 +2096,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2108,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2121,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Succession) GetProvider() string {
@@ -2079,7 +2150,7 @@ type Slow struct {
 
 func (x *Slow) Reset() {
 	*x = Slow{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2162,7 @@ func (x *Slow) String() string {
 func (*Slow) ProtoMessage() {}
 
 func (x *Slow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2175,7 @@ func (x *Slow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slow.ProtoReflect.Descriptor instead.
 func (*Slow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Slow) GetWorker() uint32 {
@@ -2148,7 +2219,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2231,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2244,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Start) GetOwner() string {
@@ -2277,7 +2348,7 @@ type StartRef struct {
 
 func (x *StartRef) Reset() {
 	*x = StartRef{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2360,7 @@ func (x *StartRef) String() string {
 func (*StartRef) ProtoMessage() {}
 
 func (x *StartRef) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2373,7 @@ func (x *StartRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRef.ProtoReflect.Descriptor instead.
 func (*StartRef) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StartRef) GetCell() uint64 {
@@ -2331,7 +2402,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2414,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2427,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Link) GetName() string {
@@ -2403,7 +2474,7 @@ type Granted struct {
 
 func (x *Granted) Reset() {
 	*x = Granted{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2486,7 @@ func (x *Granted) String() string {
 func (*Granted) ProtoMessage() {}
 
 func (x *Granted) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2499,7 @@ func (x *Granted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granted.ProtoReflect.Descriptor instead.
 func (*Granted) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Granted) GetId() uint64 {
@@ -2492,7 +2563,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2575,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2588,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Moved) GetId() uint64 {
@@ -2557,7 +2628,7 @@ type Shared struct {
 
 func (x *Shared) Reset() {
 	*x = Shared{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2640,7 @@ func (x *Shared) String() string {
 func (*Shared) ProtoMessage() {}
 
 func (x *Shared) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2653,7 @@ func (x *Shared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shared.ProtoReflect.Descriptor instead.
 func (*Shared) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{27}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Shared) GetId() uint64 {
@@ -2623,7 +2694,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2706,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2719,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{28}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Refused) GetId() uint64 {
@@ -2683,7 +2754,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2766,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2779,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{29}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Waiting) GetId() uint64 {
@@ -2775,7 +2846,7 @@ type FaultNotice struct {
 
 func (x *FaultNotice) Reset() {
 	*x = FaultNotice{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2858,7 @@ func (x *FaultNotice) String() string {
 func (*FaultNotice) ProtoMessage() {}
 
 func (x *FaultNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2871,7 @@ func (x *FaultNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FaultNotice.ProtoReflect.Descriptor instead.
 func (*FaultNotice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{30}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FaultNotice) GetFault() uint64 {
@@ -2887,7 +2958,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2970,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[31]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2983,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{31}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Window) GetCell() uint64 {
@@ -3002,7 +3073,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[32]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3085,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_decision_proto_msgTypes[32]
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3098,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{32}
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Schedule) GetAgent() uint32 {
@@ -3092,7 +3163,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xa6\b\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xd9\b\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -3119,8 +3190,12 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05dodge\x18* \x01(\v2\x19.reprise.journal.v1.DodgeH\x00R\x05dodge\x12\x18\n" +
 	"\x06reopen\x18+ \x01(\tH\x00R\x06reopen\x12.\n" +
 	"\x04used\x18, \x01(\v2\x18.reprise.journal.v1.UsedH\x00R\x04used\x121\n" +
-	"\x05abort\x18- \x01(\v2\x19.reprise.journal.v1.AbortH\x00R\x05abortB\x06\n" +
-	"\x04kind\"8\n" +
+	"\x05abort\x18- \x01(\v2\x19.reprise.journal.v1.AbortH\x00R\x05abort\x121\n" +
+	"\x05waits\x18. \x01(\v2\x19.reprise.journal.v1.WaitsH\x00R\x05waitsB\x06\n" +
+	"\x04kind\"-\n" +
+	"\x05Waits\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x12\n" +
+	"\x04over\x18\x02 \x01(\bR\x04over\"8\n" +
 	"\x05Abort\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\"T\n" +
@@ -3329,110 +3404,112 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
-	(*Abort)(nil),             // 2: reprise.journal.v1.Abort
-	(*Used)(nil),              // 3: reprise.journal.v1.Used
-	(*Dodge)(nil),             // 4: reprise.journal.v1.Dodge
-	(*Lost)(nil),              // 5: reprise.journal.v1.Lost
-	(*Receipt)(nil),           // 6: reprise.journal.v1.Receipt
-	(*Starved)(nil),           // 7: reprise.journal.v1.Starved
-	(*Paused)(nil),            // 8: reprise.journal.v1.Paused
-	(*PauseEnded)(nil),        // 9: reprise.journal.v1.PauseEnded
-	(*Together)(nil),          // 10: reprise.journal.v1.Together
-	(*Book)(nil),              // 11: reprise.journal.v1.Book
-	(*Queued)(nil),            // 12: reprise.journal.v1.Queued
-	(*Resume)(nil),            // 13: reprise.journal.v1.Resume
-	(*ReservationSet)(nil),    // 14: reprise.journal.v1.ReservationSet
-	(*Escalate)(nil),          // 15: reprise.journal.v1.Escalate
-	(*Idle)(nil),              // 16: reprise.journal.v1.Idle
-	(*Ended)(nil),             // 17: reprise.journal.v1.Ended
-	(*Decisions)(nil),         // 18: reprise.journal.v1.Decisions
-	(*Decision)(nil),          // 19: reprise.journal.v1.Decision
-	(*Succession)(nil),        // 20: reprise.journal.v1.Succession
-	(*Slow)(nil),              // 21: reprise.journal.v1.Slow
-	(*Start)(nil),             // 22: reprise.journal.v1.Start
-	(*StartRef)(nil),          // 23: reprise.journal.v1.StartRef
-	(*Link)(nil),              // 24: reprise.journal.v1.Link
-	(*Granted)(nil),           // 25: reprise.journal.v1.Granted
-	(*Moved)(nil),             // 26: reprise.journal.v1.Moved
-	(*Shared)(nil),            // 27: reprise.journal.v1.Shared
-	(*Refused)(nil),           // 28: reprise.journal.v1.Refused
-	(*Waiting)(nil),           // 29: reprise.journal.v1.Waiting
-	(*FaultNotice)(nil),       // 30: reprise.journal.v1.FaultNotice
-	(*Window)(nil),            // 31: reprise.journal.v1.Window
-	(*Schedule)(nil),          // 32: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 33: reprise.v1.Domain
-	(*reprisev1.Needs)(nil),   // 34: reprise.v1.Needs
-	(reprisev1.Reason)(0),     // 35: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 36: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 37: reprise.v1.Payload
-	(*reprisev1.Author)(nil),  // 38: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 39: reprise.v1.JobSpec
-	(*Program)(nil),           // 40: reprise.journal.v1.Program
-	(*Loan)(nil),              // 41: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 42: reprise.v1.Action
+	(*Waits)(nil),             // 2: reprise.journal.v1.Waits
+	(*Abort)(nil),             // 3: reprise.journal.v1.Abort
+	(*Used)(nil),              // 4: reprise.journal.v1.Used
+	(*Dodge)(nil),             // 5: reprise.journal.v1.Dodge
+	(*Lost)(nil),              // 6: reprise.journal.v1.Lost
+	(*Receipt)(nil),           // 7: reprise.journal.v1.Receipt
+	(*Starved)(nil),           // 8: reprise.journal.v1.Starved
+	(*Paused)(nil),            // 9: reprise.journal.v1.Paused
+	(*PauseEnded)(nil),        // 10: reprise.journal.v1.PauseEnded
+	(*Together)(nil),          // 11: reprise.journal.v1.Together
+	(*Book)(nil),              // 12: reprise.journal.v1.Book
+	(*Queued)(nil),            // 13: reprise.journal.v1.Queued
+	(*Resume)(nil),            // 14: reprise.journal.v1.Resume
+	(*ReservationSet)(nil),    // 15: reprise.journal.v1.ReservationSet
+	(*Escalate)(nil),          // 16: reprise.journal.v1.Escalate
+	(*Idle)(nil),              // 17: reprise.journal.v1.Idle
+	(*Ended)(nil),             // 18: reprise.journal.v1.Ended
+	(*Decisions)(nil),         // 19: reprise.journal.v1.Decisions
+	(*Decision)(nil),          // 20: reprise.journal.v1.Decision
+	(*Succession)(nil),        // 21: reprise.journal.v1.Succession
+	(*Slow)(nil),              // 22: reprise.journal.v1.Slow
+	(*Start)(nil),             // 23: reprise.journal.v1.Start
+	(*StartRef)(nil),          // 24: reprise.journal.v1.StartRef
+	(*Link)(nil),              // 25: reprise.journal.v1.Link
+	(*Granted)(nil),           // 26: reprise.journal.v1.Granted
+	(*Moved)(nil),             // 27: reprise.journal.v1.Moved
+	(*Shared)(nil),            // 28: reprise.journal.v1.Shared
+	(*Refused)(nil),           // 29: reprise.journal.v1.Refused
+	(*Waiting)(nil),           // 30: reprise.journal.v1.Waiting
+	(*FaultNotice)(nil),       // 31: reprise.journal.v1.FaultNotice
+	(*Window)(nil),            // 32: reprise.journal.v1.Window
+	(*Schedule)(nil),          // 33: reprise.journal.v1.Schedule
+	(reprisev1.Domain)(0),     // 34: reprise.v1.Domain
+	(*reprisev1.Needs)(nil),   // 35: reprise.v1.Needs
+	(reprisev1.Reason)(0),     // 36: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 37: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 38: reprise.v1.Payload
+	(*reprisev1.Author)(nil),  // 39: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 40: reprise.v1.JobSpec
+	(*Program)(nil),           // 41: reprise.journal.v1.Program
+	(*Loan)(nil),              // 42: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 43: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
-	11, // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
-	11, // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
-	14, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
-	14, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
-	15, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
-	16, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
-	17, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
-	14, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
-	10, // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
-	7,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
-	5,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
-	8,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
-	9,  // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
-	4,  // 14: reprise.journal.v1.Request.dodge:type_name -> reprise.journal.v1.Dodge
-	3,  // 15: reprise.journal.v1.Request.used:type_name -> reprise.journal.v1.Used
-	2,  // 16: reprise.journal.v1.Request.abort:type_name -> reprise.journal.v1.Abort
-	6,  // 17: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
-	11, // 18: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	33, // 19: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
-	13, // 20: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
-	12, // 21: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
-	34, // 22: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
-	35, // 23: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	36, // 24: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	37, // 25: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
-	19, // 26: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
-	22, // 27: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
-	25, // 28: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
-	28, // 29: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
-	29, // 30: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
-	30, // 31: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	36, // 32: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
-	26, // 33: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
-	27, // 34: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
-	20, // 35: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
-	21, // 36: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	38, // 37: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	39, // 38: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	40, // 39: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	24, // 40: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	23, // 41: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	41, // 42: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	38, // 43: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	33, // 44: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	35, // 45: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	35, // 46: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	42, // 47: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	5,  // 48: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	2,  // 49: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
-	31, // 50: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	31, // 51: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	12, // 1: reprise.journal.v1.Request.book:type_name -> reprise.journal.v1.Book
+	12, // 2: reprise.journal.v1.Request.claim:type_name -> reprise.journal.v1.Book
+	15, // 3: reprise.journal.v1.Request.release:type_name -> reprise.journal.v1.ReservationSet
+	15, // 4: reprise.journal.v1.Request.forfeit:type_name -> reprise.journal.v1.ReservationSet
+	16, // 5: reprise.journal.v1.Request.escalate:type_name -> reprise.journal.v1.Escalate
+	17, // 6: reprise.journal.v1.Request.idle:type_name -> reprise.journal.v1.Idle
+	18, // 7: reprise.journal.v1.Request.ended:type_name -> reprise.journal.v1.Ended
+	15, // 8: reprise.journal.v1.Request.keep:type_name -> reprise.journal.v1.ReservationSet
+	11, // 9: reprise.journal.v1.Request.together:type_name -> reprise.journal.v1.Together
+	8,  // 10: reprise.journal.v1.Request.starved:type_name -> reprise.journal.v1.Starved
+	6,  // 11: reprise.journal.v1.Request.lost:type_name -> reprise.journal.v1.Lost
+	9,  // 12: reprise.journal.v1.Request.paused:type_name -> reprise.journal.v1.Paused
+	10, // 13: reprise.journal.v1.Request.pause_ended:type_name -> reprise.journal.v1.PauseEnded
+	5,  // 14: reprise.journal.v1.Request.dodge:type_name -> reprise.journal.v1.Dodge
+	4,  // 15: reprise.journal.v1.Request.used:type_name -> reprise.journal.v1.Used
+	3,  // 16: reprise.journal.v1.Request.abort:type_name -> reprise.journal.v1.Abort
+	2,  // 17: reprise.journal.v1.Request.waits:type_name -> reprise.journal.v1.Waits
+	7,  // 18: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
+	12, // 19: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
+	34, // 20: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	14, // 21: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
+	13, // 22: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
+	35, // 23: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
+	36, // 24: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	37, // 25: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	38, // 26: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	20, // 27: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
+	23, // 28: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
+	26, // 29: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
+	29, // 30: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
+	30, // 31: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
+	31, // 32: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
+	37, // 33: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	27, // 34: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
+	28, // 35: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
+	21, // 36: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
+	22, // 37: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
+	39, // 38: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	40, // 39: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	41, // 40: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	25, // 41: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	24, // 42: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	42, // 43: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	39, // 44: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	34, // 45: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	36, // 46: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	36, // 47: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	43, // 48: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	6,  // 49: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	3,  // 50: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
+	32, // 51: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	32, // 52: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3464,8 +3541,9 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Reopen)(nil),
 		(*Request_Used)(nil),
 		(*Request_Abort)(nil),
+		(*Request_Waits)(nil),
 	}
-	file_reprise_journal_v1_decision_proto_msgTypes[19].OneofWrappers = []any{
+	file_reprise_journal_v1_decision_proto_msgTypes[20].OneofWrappers = []any{
 		(*Decision_Start)(nil),
 		(*Decision_Granted)(nil),
 		(*Decision_Refused)(nil),
@@ -3494,7 +3572,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

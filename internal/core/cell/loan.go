@@ -45,8 +45,8 @@ type dueResults struct {
 	reservation *reservation
 	command     *command
 	items       []byte
-	// settings are those under which the lender got them.
-	settings string
+	// device and settings are those under which the lender got them.
+	device, settings string
 	lentRole
 	// cause is that of the step which sent the command.
 	cause *Cause
@@ -309,7 +309,7 @@ func (c *Cell) lend(r *reservation, device string, cmd *command, index int) {
 	c.log(&reprisev1.Record{Kind: &reprisev1.Record_Borrowed{Borrowed: borrowed}})
 	c.tellUse(borrowed.Device, borrowed.Settings.GetJson())
 	at := sort.Search(len(c.loan.due), func(i int) bool { return c.loan.due[i].rank > o.rank })
-	c.loan.due = slices.Insert(c.loan.due, at, dueResults{r, cmd, o.items, borrowed.Settings.GetJson(), o.lentRole, c.cause})
+	c.loan.due = slices.Insert(c.loan.due, at, dueResults{r, cmd, o.items, borrowed.Device, borrowed.Settings.GetJson(), o.lentRole, c.cause})
 }
 
 // rejectBorrowed ends the borrowed commands whose reservations the cell has forgotten, when it ends before it has taken their results.
@@ -339,6 +339,11 @@ func (c *Cell) takeBorrowed() {
 	}
 	c.cause = due.cause
 	c.paceInput()
+	if _, changed := item.Settings(); err == nil && changed { // No earlier release lent these.
+		due.items, due.settings = due.items[size:], validText(string(item.Payload))
+		c.tellUse(due.device, due.settings)
+		return
+	}
 	if err != nil && due.failure != noReason {
 		r.commands = slices.Delete(r.commands, index, index+1)
 		c.openCommands--

@@ -23,7 +23,12 @@ func (m *message) firstUnread() (item model.Item, size int) {
 
 // continues reports whether a message is a borrowed shot that can join the one before it, which may be nil.
 func (m *message) continues(before *message) bool {
-	return m.unread != nil && !m.last && before != nil && before.unread != nil && before.command == m.command && before.kind == m.kind
+	if m.unread == nil || m.last || before == nil || before.unread == nil || before.command != m.command || before.kind != m.kind {
+		return false
+	}
+	settings, _ := m.settings.AsString()
+	earlier, _ := before.settings.AsString()
+	return settings == earlier
 }
 
 // splitUnread takes the first shot out of a message that holds several. It returns nil for any other.

@@ -132,8 +132,12 @@ func (a *agent) produce() {
 				if j.Endless != "" && strings.Contains(c.Payload.GetJson(), j.Endless) {
 					continue
 				}
+				if j.Refused != "" && strings.Contains(c.Payload.GetJson(), j.Refused) {
+					add(model.Item{Flags: model.FlagError | model.FlagLast, Command: c.Number, Tag: c.Tag, Payload: []byte("refused")})
+					continue
+				}
 				if j.Drifts {
-					body = model.SettingsItem(w.Id, fmt.Appendf(nil, `{"drift": %d}`, c.Number)).Append(body)
+					body = model.SettingsItem(w.Id, fmt.Appendf(nil, `{"drift": %d}`, int(c.Number)+10*(a.shotsGiven[c]/2))).Append(body)
 				}
 				streams := strings.Contains(c.Payload.GetJson(), `"stream":true`)
 				if streams && a.shotsGiven[c] < j.SlowShots {

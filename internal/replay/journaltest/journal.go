@@ -49,7 +49,9 @@ type Journal struct {
 	ClosesWithAnOutcome bool
 	// Endless, if set, is the text of the commands that run for as long as their window lasts.
 	Endless string
-	// Drifts has agents report new settings for each command.
+	// Refused, if set, is the text of the commands that devices answer with an error.
+	Refused string
+	// Drifts has agents report new settings for each command, and after every two slow shots.
 	Drifts bool
 	// Rules are those of the next seal, and of the programs that are compiled from now on.
 	Rules rules.Set

@@ -31,18 +31,20 @@ type window struct {
 	settings string
 }
 
-// appendSettings tells the cell those under which a recorded command ran, if they are news to its window.
-func (w *window) appendSettings(items []byte, id uint64, c *command) []byte {
-	if w == nil || c == nil || w.settings == c.settings {
+// appendSettings tells the cell those under which a recorded result was made, if they are news to its window.
+func (w *window) appendSettings(items []byte, id uint64, settings string) []byte {
+	if w == nil || w.settings == settings {
 		return items
 	}
-	w.settings = c.settings
-	return model.SettingsItem(id, []byte(c.settings)).Append(items)
+	w.settings = settings
+	return model.SettingsItem(id, []byte(settings)).Append(items)
 }
 
 // calendar is the windows of one part of a rerun.
 type calendar struct {
 	windows map[uint64]*window
+	// tapedSettings has those of each recorded window, as far as the tape has come.
+	tapedSettings map[uint64]string
 	// decided holds the recorded requests whose answer the tape has passed.
 	decided map[uint64]bool
 	// awaited holds the granted twins that may have commands still to come.
@@ -58,7 +60,8 @@ type calendar struct {
 func newCalendar(recorded []*recordedWindow) calendar {
 	return calendar{
 		windows: map[uint64]*window{}, decided: map[uint64]bool{}, awaited: map[uint64]*window{}, holders: map[uint64]*window{},
-		vacant: slices.SortedFunc(slices.Values(recorded), func(a, b *recordedWindow) int { return cmp.Compare(a.granted.Id, b.granted.Id) }),
+		tapedSettings: map[uint64]string{},
+		vacant:        slices.SortedFunc(slices.Values(recorded), func(a, b *recordedWindow) int { return cmp.Compare(a.granted.Id, b.granted.Id) }),
 	}
 }
 

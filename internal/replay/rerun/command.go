@@ -34,7 +34,8 @@ type command struct {
 	id, process uint64
 	device      device
 	request     string
-	settings    string
+	// settings are those of its first result, and latestSettings those of its last. Each change is an item among the streamed.
+	settings, latestSettings string
 	// borrowed is zero unless another job had the device.
 	borrowed        origin
 	sentAt, endedAt model.Time
@@ -53,12 +54,29 @@ func (c *command) take(item *model.Item, packed []byte, now model.Time) {
 	}
 }
 
+// noteSettings comes before each result from a device.
+func (c *command) noteSettings(settings string) {
+	if c.streamed == nil {
+		c.settings = settings
+	} else if settings != c.latestSettings {
+		c.streamed = model.SettingsItem(0, []byte(settings)).Append(c.streamed)
+	}
+	c.latestSettings = settings
+}
+
+func isSettings(item *model.Item) bool {
+	_, is := item.Settings()
+	return is
+}
+
 // cutAfter returns a copy with only so many shots. A device goes on with a command that its cell has failed.
 func (c *command) cutAfter(shots int) *command {
 	cut, size := *c, 0
-	for _, packed := range packedItems(c.streamed) {
-		if shots--; shots < 0 {
+	for item, packed := range packedItems(c.streamed) {
+		if shots == 0 {
 			break
+		} else if !isSettings(item) {
+			shots--
 		}
 		size += len(packed)
 	}
@@ -113,7 +131,9 @@ func (c *command) describe(in model.CellID) *reprisev1.Command {
 		d.Settings = payload([]byte(c.settings), true)
 	}
 	for item := range model.Items(c.streamed) {
-		d.Streamed = append(d.Streamed, payload(item.Payload, item.Flags&model.FlagJSON != 0))
+		if !isSettings(item) {
+			d.Streamed = append(d.Streamed, payload(item.Payload, item.Flags&model.FlagJSON != 0))
+		}
 	}
 	for item := range model.Items(c.outcome) {
 		switch d.Noisy = item.Flags&model.FlagNoisy != 0; {

@@ -17,6 +17,8 @@ type dealing struct {
 	pid, process, rank uint64
 	// order is higher for a later one of the process.
 	order uint64
+	// issued is the rank of the last command that had ended when this one was issued.
+	issued uint64
 	// outcome is nil unless the command was answered from the record.
 	outcome *command
 	failure reprisev1.Reason
@@ -70,7 +72,7 @@ func (w *world) Drew(id model.CellID, pid uint64) {
 // Issued implements cell.DealingSink.
 func (w *world) Issued(id model.CellID, command, process uint64) {
 	d := &w.parts[id.Part()].dealt
-	d.commands[command] = &dealing{pid: process, process: d.lineage.Name(process), order: command}
+	d.commands[command] = &dealing{pid: process, process: d.lineage.Name(process), order: command, issued: d.settled}
 }
 
 // Shot implements cell.DealingSink.
@@ -123,8 +125,8 @@ func (d *dealings) answered(id, window uint64, recorded *command) {
 	}
 }
 
-// lendable returns what a continuation is to get again. That leaves out the failures that were the last word of their
-// process, since it is there to try those again; and unless the program is done, the windows after the last that was of use.
+// lendable returns what a continuation is to get again. That leaves out the failures after which their process
+// issued nothing, since it is there to try those again; and unless the program is done, the windows after the last that was of use.
 func (d *dealings) lendable(done bool) []*dealing {
 	inOrder := func(a, b *dealing) int { return cmp.Compare(a.order, b.order) }
 	bookings := throughLast(slices.SortedFunc(maps.Values(d.bookings), inOrder), func(b *dealing) bool { return b.measured || done && b.device.name != "" })
@@ -134,8 +136,14 @@ func (d *dealings) lendable(done bool) []*dealing {
 	})
 	last := map[uint64]*dealing{}
 	for _, c := range commands {
-		if last[c.process] = c; c.rank == 0 { // It never came.
+		last[c.process] = c
+	}
+	for _, c := range commands {
+		if c.rank == 0 { // It never came.
 			c.rank = d.settled + 1
+		}
+		if c.measured && c.outcome.failed() && last[c.process].issued < c.rank {
+			c.measured, c.failure = false, 0
 		}
 		if !c.measured && (c.failure == 0 || c.failure == reprisev1.Reason_REASON_JOB_ENDED) {
 			c.outcome, c.failure = nil, cell.NotLent
@@ -143,9 +151,7 @@ func (d *dealings) lendable(done bool) []*dealing {
 			c.outcome = c.outcome.cutAfter(c.shots)
 		}
 	}
-	commands = throughLast(commands, func(c *dealing) bool {
-		return c.measured && !c.outcome.endedEarly() && (last[c.process] != c || !c.outcome.failed())
-	})
+	commands = throughLast(commands, func(c *dealing) bool { return c.measured && !c.outcome.endedEarly() })
 	for _, c := range commands {
 		if last[c.process] == c {
 			delete(last, c.process)

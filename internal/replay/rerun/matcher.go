@@ -193,8 +193,12 @@ func (p *part) counterpart(asked *command, w *window) *command {
 // answer gives a command recorded results, at once.
 func (p *part) answer(asked *command, w *window, recorded *command, items []byte) {
 	in := model.Input{Kind: model.KindResults, Cell: p.id, Source: model.SourceOf(model.NodeID(w.granted.Agent), 0)}
-	in.Body = w.appendSettings(nil, asked.reservation, recorded)
+	in.Body = w.appendSettings(nil, asked.reservation, recorded.settings)
 	for item := range model.Items(items) {
+		if isSettings(item) {
+			in.Body = w.appendSettings(in.Body, asked.reservation, string(item.Payload))
+			continue
+		}
 		item.Reservation, item.Command, item.Tag = asked.reservation, asked.number, int64(asked.id)
 		in.Body = item.Append(in.Body)
 	}

@@ -94,8 +94,14 @@ func (p *part) takeInput(in model.Input) (rest []byte) {
 			// An outcome before a window's close may make the program send the commands that the close is to end.
 			if rest != nil || len(in.Body) > 0 && item.Flags&model.FlagClosed != 0 && p.anyLeftIn(item.Reservation) {
 				rest = item.Append(rest)
-			} else if p.wants(item) {
-				in.Body = p.windows[item.Reservation].appendSettings(in.Body, item.Reservation, p.recorded.bySlot[slot{item.Reservation, item.Command}])
+			} else if id, is := item.Settings(); is {
+				if w := p.recorded.windows[id]; w != nil && model.NodeID(w.granted.GetAgent()) == model.SourceNode(in.Source) {
+					p.tapedSettings[id] = string(item.Payload)
+				}
+			} else if id := item.Reservation; p.wants(item) {
+				if item.Command != 0 {
+					in.Body = p.windows[id].appendSettings(in.Body, id, p.tapedSettings[id])
+				}
 				in.Body = item.Append(in.Body)
 			}
 		}

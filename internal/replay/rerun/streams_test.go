@@ -125,3 +125,48 @@ func TestARerunSaysThatAChangedProgramLosesAShot(t *testing.T) {
 	job := l.wait(l.submit(l.changed(earlyLeaver, "    recv(", "    sleep(5)\n    recv("), nil))
 	l.wantStop(job, earlyLeaver, "fails with no_such_process, which it did not in the job")
 }
+
+func TestEachShotKeepsItsSettingsThoughTheyChangeInMidStream(t *testing.T) {
+	const source = `
+def read():
+    w = book("p/0", 20)
+    run(w, "stream", stream = True, wait = False)
+    sleep(0.2)
+    return [json.decode(recv(kind = "result").settings)["drift"] for _ in range(7)]
+
+def main(args):
+    spawn(read, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	l.SlowShots, l.Drifts = 5, true
+	job := l.wait(l.submit(source, nil))
+	if job.Result.GetJson() != "[1,1,11,11,21,21,21]" || len(l.commands(job)[0].Streamed) != 6 {
+		t.Fatalf("the job gave %v, for %v", job.Result, l.commands(job))
+	}
+	l.wantSame(job, source)
+	l.wantSame(job, l.changed(source, "    run(w", "    sleep(1)\n    run(w"))
+	l.wantSameContinuations(job, source)
+}
+
+func TestQueuedCommandsThatFailedRunAgainUnlessTheirProcessWentOn(t *testing.T) {
+	const source = `
+def measure():
+    w = book("p/0", 20)
+    errors = [run(w, "bad first").error]
+    for circuit in ["bad a", "bad b", "good", "bad c"]:
+        run(w, circuit, wait = False)
+    return errors + [recv(kind = "result").error for _ in range(4)]
+
+def main(args):
+    spawn(measure, domain = "quantum", watch = True)
+    return [bool(error) for error in recv(kind = "exit").value]
+`
+	l := newLab(t, 1, rules.Latest())
+	l.Refused = "bad"
+	job := l.wait(l.submit(source, nil))
+	l.Refused = ""
+	if next := l.wait(l.continued(job, source)); job.Result.GetJson() != "[true,true,true,false,true]" || next.Result.GetJson() != "[true,false,false,false,false]" {
+		t.Errorf("the job had the failures %v, and its continuation %v", job.Result, next.Result)
+	}
+}

@@ -213,7 +213,7 @@ func (p *recordedPart) noteResult(agent model.NodeID, item *model.Item, packed [
 		w.runsFreely, p.runsFreely = true, true
 	case p.recording.keeps(len(item.Payload)):
 		if c := entry(p.bySlot, slot{id, item.Command}); c.endedAt == 0 {
-			if c.settings = w.settings; p.recording.CommandsOnly { // Otherwise the bytes are those of the tape.
+			if c.noteSettings(w.settings); p.recording.CommandsOnly { // Otherwise the bytes are those of the tape.
 				packed = slices.Clone(packed)
 			}
 			c.take(item, packed, p.now)

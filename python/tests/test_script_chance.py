@@ -167,3 +167,16 @@ def test_neither_a_pools_worker_nor_a_step_copies_the_data_that_it_reaches(scrip
         with multiprocessing.Pool(2) as pool: print(small() and max(pool.map(peak, range(2))) < 5)
     """)
     assert run.lines == ["True"], run.stderr
+
+
+def test_the_children_of_a_generator_do_not_depend_on_the_worker_that_takes_a_task(scripts):
+    first, last = scripts.to_the_end("""
+        import multiprocessing, numpy as np
+        def prepare(): global own; own = np.random.default_rng()
+        def draw(n): return shared.spawn(1)[0].random(), own.spawn(1)[0].random()
+        shared, resumed = np.random.default_rng(1), (notes / "once").exists()
+        with multiprocessing.Pool(2 + resumed, prepare) as pool: drawn = pool.map(draw, range(12), 6 - 5 * resumed)
+        print(drawn, len({each for pair in drawn for each in pair}))
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines and last.lines[0].endswith(" 24")

@@ -28,6 +28,10 @@ class _Worker(PerProcess):
             self._functions[code] = copies.makes_copies(reach)
         chance.seed_globals(name, but=self._seeded)
         for generator, origin, first in self._origins.values():
+            if generators.can_split(
+                generator
+            ):  # Nothing is left of the worker's earlier tasks, such as their children.
+                generators.restore(generator, first)
             copies.reseed(generator, host.digest(f"{origin} {name}"), first if self._functions[code] else None)
 
     def _add_variables(self, reach: Reach) -> None:
@@ -45,7 +49,8 @@ class _Worker(PerProcess):
         for key, each in generators.members(name, generator):
             if id(each) not in self._origins:
                 origin = f"{host.SETTING['seed']} {key}" if is_own else generators.digest(each).hex()
-                self._origins[id(each)] = each, origin, generators.state(each)
+                first = type(each)(list(host.digest(origin))) if is_own and hasattr(each, "entropy") else each
+                self._origins[id(each)] = each, origin, generators.state(first)
 
 
 def _code_of(function: Any) -> object:

@@ -6,7 +6,7 @@
 |---|---|---|
 | Four in `internal/history/archive/restore` | Their clusters found no majority for a minute. Even dials on loopback timed out, and leaders handed over. | Too many clusters in one process; see below. |
 | `TestAJobInADeadLaneIsNotCalledRunning` | `status` said `starting`, but `jobs` said `running`. | [A gateway used an old answer](stale-word-called-a-job-running.md). That is fixed. |
-| `test_a_command_longer_than_the_rest_of_its_booking_spends_nothing` | `window_ended` | That is right if the machine stalled for 3.5 s of the booking's 4. It was not reproduced. |
+| `test_a_command_longer_than_the_rest_of_its_booking_spends_nothing` | `window_ended` | That is right if the machine stalled for 3.5 s of the booking's 4. It was not reproduced. The booking now has 40 s, and its long command the same 0.3 s too many. |
 
 **No storm of elections.** Go ran as many of that package's tests at once as the machine has cores, which made 26 clusters in one process. With four cores to themselves they took 107 s,
 and each waits only a minute for any step. The failed run had 30 handovers for workers' sake, in nine clusters of three lanes each. We then starved them on purpose:

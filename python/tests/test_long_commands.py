@@ -31,8 +31,8 @@ def test_a_command_longer_than_its_booking_is_refused_and_spends_nothing(client,
 
 
 def test_a_command_longer_than_the_rest_of_its_booking_spends_nothing(client, slow):
-    with client.book(slow, 4) as booking:
-        booking.submit([reprise.Command(BELL, shots=500), reprise.Command(BELL, shots=3800)])
+    with client.book(slow, 40) as booking:
+        booking.submit([reprise.Command(BELL, shots=500), reprise.Command(BELL, shots=39_800)])
         booking.run(BELL, shots=10, timeout=90)
     assert finished(booking) == [500, 10]
 

@@ -78,6 +78,15 @@ def test_a_plain_refusal_leaves_a_sender_its_address(refusal):
     assert list(lane.numbered.values()) == [[(0,), (2,)]]
 
 
+@pytest.mark.parametrize("refusal", ["failed_precondition", *HOPELESS])
+def test_a_number_that_may_be_saved_is_not_used_again_when_its_send_is_given_up(refusal):
+    sender = Sender(lane := Lane(["lost", refusal]), 1)
+    with pytest.raises(reprise.ApiError):
+        sender.send([[0]], 0, 0, 0, want_reply=False)
+    sender.send([[1]], 0, 0, 0, want_reply=False)
+    assert lane.saved == [(0,), (1,)]
+
+
 def test_a_send_of_many_requests_is_refused_whole_or_says_how_far_it_got(monkeypatch):
     monkeypatch.setattr("reprise._sender._REQUEST_BYTES", 1)
     sender = Sender(lane := Lane(["saved", "saved", "resource_exhausted"]), 1)

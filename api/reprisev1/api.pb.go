@@ -3659,7 +3659,9 @@ type ShardStatus struct {
 	Millicores  uint32 `protobuf:"varint,4,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	Quarantined bool   `protobuf:"varint,5,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The workers whose copies have yet to catch up with the others.
-	CatchingUp    []string `protobuf:"bytes,50,rep,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchingUp []string `protobuf:"bytes,50,rep,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// For each of the workers, the epoch that its copy has finished since it last started.
+	ReachedEpochs []uint64 `protobuf:"varint,51,rep,packed,name=reached_epochs,json=reachedEpochs,proto3" json:"reached_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3732,6 +3734,13 @@ func (x *ShardStatus) GetQuarantined() bool {
 func (x *ShardStatus) GetCatchingUp() []string {
 	if x != nil {
 		return x.CatchingUp
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetReachedEpochs() []uint64 {
+	if x != nil {
+		return x.ReachedEpochs
 	}
 	return nil
 }
@@ -5225,7 +5234,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x10\n" +
 	"\x03lag\x18\x03 \x01(\x04R\x03lag\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xc7\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xee\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aworkers\x18\x02 \x03(\tR\aworkers\x12%\n" +
@@ -5235,7 +5244,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"millicores\x12 \n" +
 	"\vquarantined\x18\x05 \x01(\bR\vquarantined\x12\x1f\n" +
 	"\vcatching_up\x182 \x03(\tR\n" +
-	"catchingUp\"\x0f\n" +
+	"catchingUp\x12%\n" +
+	"\x0ereached_epochs\x183 \x03(\x04R\rreachedEpochs\"\x0f\n" +
 	"\rWhoAmIRequest\"`\n" +
 	"\x0eWhoAmIResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +

@@ -75,6 +75,10 @@ type NodeStatus struct {
 	Lanes []uint32 `protobuf:"varint,51,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	// Of a worker that is down, in words: the lanes that it served, and whether their copies have moved.
 	Handover string `protobuf:"bytes,52,opt,name=handover,proto3" json:"handover,omitempty"`
+	// It has a lease to stop.
+	Leased bool `protobuf:"varint,53,opt,name=leased,proto3" json:"leased,omitempty"`
+	// Of a journal node: its disk has finished no write for 5 s.
+	DiskStuck bool `protobuf:"varint,54,opt,name=disk_stuck,json=diskStuck,proto3" json:"disk_stuck,omitempty"`
 	// Of a node that joined by token: the SHA-256 of its public key, and of the one that a renewal would give it.
 	JoinedKey []byte `protobuf:"bytes,70,opt,name=joined_key,json=joinedKey,proto3" json:"joined_key,omitempty"`
 	NextKey   []byte `protobuf:"bytes,71,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
@@ -322,6 +326,20 @@ func (x *NodeStatus) GetHandover() string {
 		return x.Handover
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskStuck() bool {
+	if x != nil {
+		return x.DiskStuck
+	}
+	return false
 }
 
 func (x *NodeStatus) GetJoinedKey() []byte {
@@ -1734,7 +1752,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcb\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1771,7 +1789,10 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x10files_assumed_ms\x18s \x03(\v2*.reprise.v1.NodeStatus.FilesAssumedMsEntryR\x0efilesAssumedMs\x12\x12\n" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05lanes\x183 \x03(\rR\x05lanes\x12\x1a\n" +
-	"\bhandover\x184 \x01(\tR\bhandover\x12\x1d\n" +
+	"\bhandover\x184 \x01(\tR\bhandover\x12\x16\n" +
+	"\x06leased\x185 \x01(\bR\x06leased\x12\x1d\n" +
+	"\n" +
+	"disk_stuck\x186 \x01(\bR\tdiskStuck\x12\x1d\n" +
 	"\n" +
 	"joined_key\x18F \x01(\fR\tjoinedKey\x12\x19\n" +
 	"\bnext_key\x18G \x01(\fR\anextKey\x12\x1f\n" +

@@ -147,6 +147,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer beside.Wait()
 	defer stop(nil)
 	beside.Go(func() { health.filling.watch(ctx, fs, o.ID.String(), o.Log) })
+	beside.Go(func() { health.pulse.watch(ctx, fs, journal.Log()) })
 	beside.Go(func() { health.scrub(ctx, cmp.Or(o.Cluster.ScrubEvery.Duration, defaultScrubEvery), o.Log) })
 	beside.Go(func() { recovery.Watch(ctx) })
 	expiring.start(ctx, api, &beside)

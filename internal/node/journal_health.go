@@ -42,6 +42,7 @@ type journalHealth struct {
 	// acceptLoss is the flag, which should not outlast the emergency.
 	acceptLoss bool
 	filling    diskForecast
+	pulse      diskPulse
 	// founding says if the node waits for a history.
 	founding func() []string
 	strays   func() []string
@@ -82,6 +83,9 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 	}
 	if status.DiskFreeBytes = freeBytes(h.fs); !h.journal.Log().Writable() {
 		monitor.NotReady(status, fmt.Sprintf("its disk is full or failing, with %d MiB free; free some space, or replace the disk", status.DiskFreeBytes>>20))
+	} else if stuck := h.pulse.stuckFor(); stuck >= stall.Limit {
+		status.DiskStuck = true
+		monitor.NotReady(status, fmt.Sprintf("its disk has finished no write for %v; check the disk, or replace the node", stuck.Truncate(time.Second)))
 	}
 	status.DiskLastsSeconds = h.filling.seconds.Load()
 	if h.acceptLoss {

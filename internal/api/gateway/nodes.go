@@ -65,6 +65,7 @@ func addNodes(status *reprisev1.GetClusterResponse, topology *journalpb.Topology
 	for _, id := range slices.Sorted(maps.Keys(latest)) {
 		node := latest[id]
 		node.Ready, node.Drained = node.Ready && node.Up, slices.Contains(topology.Drained, uint32(id))
+		node.Leased = reshape.Leased(topology, uint32(id))
 		if node.Zone = zones.OfWorker(topology, uint32(id), node.Zone); !node.Up {
 			node.Copies = 0
 		}

@@ -22,9 +22,9 @@ func newMayStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "may-stop (NODE | --zone ZONE)",
 		Short: "Wait for a lease to stop a node or a zone without a stall",
-		Long: "Wait until the other replicas are current and hold their checkpoints, no lane is moving, and two copies of every\n" +
-			"shard would be left and have verified a new epoch. The node or zone then has a lease, which ends once it has\n" +
-			"restarted and caught up. Meanwhile it is not replaced, and no node that stands in for it gets a lease.",
+		Long: "Wait until each of its lanes would keep a majority that is current and holds its checkpoints, none of them is moving,\n" +
+			"and each of its shards would keep two copies that have finished a new epoch. The node or zone then has a lease, which\n" +
+			"ends once it has restarted and caught up. Meanwhile it is not replaced, and no node that stands in for it gets a lease.",
 		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2\n  reprise cluster may-stop --zone rack-2 --for 4h",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -74,7 +74,7 @@ func newRestartCommand() *cobra.Command {
 		Use:   "restart [NODE]...",
 		Short: "Restart this machine's nodes one at a time",
 		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it, as after a change of settings.\n" +
-			"Without names, that is every journal node and worker. Restarting an agent revokes its windows that are\n" +
+			"Without names, that is every node but the agents. Restarting an agent revokes its windows that are\n" +
 			"open or start within a second.",
 		Example: "  reprise cluster restart worker-2",
 	}
@@ -85,7 +85,20 @@ func newRestartCommand() *cobra.Command {
 		if !f.Running() || len(nodes) < len(args) {
 			return "", fmt.Errorf("name only nodes that run from %s; for other machines, see `reprise cluster may-stop --help`", f.Path())
 		}
+		status, err := f.live.Status(ctx)
+		if err != nil {
+			return "", err
+		}
+		// An interrupted run may have left a lease, for which the others would wait.
+		var leased, others []model.NodeID
 		for _, id := range nodes {
+			if slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool { return node.Leased && node.Node == id.String() }) {
+				leased = append(leased, id)
+			} else {
+				others = append(others, id)
+			}
+		}
+		for _, id := range append(leased, others...) {
 			f.note("Restarting %s.", id)
 			if err := f.Restart(ctx, f.live, id); err != nil {
 				return "", err

@@ -21,5 +21,5 @@ func (c Cluster) AcceptClocks(ctx context.Context, now time.Time) error {
 	if err := c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_TrueTime{TrueTime: timestamppb.New(now)}}); err != nil {
 		return err
 	}
-	return c.await(ctx, ClocksAhead)
+	return c.await(ctx, ClocksAhead, nothing)
 }

@@ -76,9 +76,14 @@ func (c Cluster) DeclareLost(ctx context.Context, nodes []string) error {
 	})
 }
 
-// await waits until there are no objections, and an epoch has been verified that
-// began after the first look without any. That shows two copies of every shard to be at work.
-func (c Cluster) await(ctx context.Context, objections func(*reprisev1.GetClusterResponse) []string) error {
+// check lists what a status gives reason to wait for.
+type check func(*reprisev1.GetClusterResponse) []string
+
+func nothing(*reprisev1.GetClusterResponse) []string { return nil }
+
+// await waits until there are no objections, and an epoch has been verified that began after the first look without any.
+// That shows two copies of every shard to be at work. The last check counts only the copies that have finished such an epoch.
+func (c Cluster) await(ctx context.Context, objections, last check) error {
 	var clearSince *uint64
 	return c.Until(ctx, func() (string, error) {
 		status, err := c.Status(ctx)
@@ -95,7 +100,8 @@ func (c Cluster) await(ctx context.Context, objections func(*reprisev1.GetCluste
 		if status.VerifiedEpoch <= *clearSince {
 			return "two copies of every shard have yet to verify the latest epoch", nil
 		}
-		return "", nil
+		reshape.DoubtCopies(status, *clearSince+1)
+		return strings.Join(last(status), "\n"), nil
 	})
 }
 
@@ -106,10 +112,9 @@ func (c Cluster) AwaitHealthy(ctx context.Context) error {
 	return c.await(ctx, func(status *reprisev1.GetClusterResponse) []string {
 		if len(status.Problems) > 0 {
 			clear(staffing)
-			return status.Problems
 		}
-		return staffing.Pending(status)
-	})
+		return status.Problems
+	}, staffing.Pending)
 }
 
 // silence returns the error of a call that no node answered, or nil. A node that is not trusted has answered.
@@ -168,7 +173,11 @@ func (c Cluster) Remove(ctx context.Context, node, successor model.NodeID) error
 		// But no epoch is verified while a lane is out of room, which may take the next replacement.
 		status, err := c.Status(ctx)
 		if err == nil && !reshape.OutOfRoom(status) {
-			err = c.await(ctx, func(*reprisev1.GetClusterResponse) []string { return nil })
+			err = c.await(ctx, nothing, nothing)
+			// A repair may have crowded a zone before the successor came.
+			if err == nil && node.Role() == model.Journal && reshape.MendsZones(status) {
+				err = c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Balance{Balance: new(reprisev1.BalanceReplicas)}})
+			}
 		}
 		if err != nil {
 			return err

@@ -41,12 +41,12 @@ func (c Cluster) LeaseStop(ctx context.Context, lease *reprisev1.LeaseStop) erro
 	if err != nil || lease.Lasts.AsDuration() == 0 {
 		return err
 	}
-	// A worker's status is some seconds old, so only a newly verified epoch shows that the others are at work.
-	err = c.await(ctx, func(status *reprisev1.GetClusterResponse) []string {
+	// A worker's status is some seconds old, so only a newly finished epoch shows that the others are at work.
+	objections := func(status *reprisev1.GetClusterResponse) []string {
 		return reshape.MayStop(status, reshape.Stopping(status, lease)...)
-	})
-	if err != nil {
-		return fmt.Errorf("%w; do not stop it yet, but run this again, or give its lease back with --release", err)
+	}
+	if err := c.await(ctx, objections, objections); err != nil {
+		return fmt.Errorf("%w; do not stop it yet, but run this again, or give its lease back with `reprise cluster may-stop --release`", err)
 	}
 	return nil
 }

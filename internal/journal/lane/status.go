@@ -31,7 +31,7 @@ func (l *Lane) status() *reprisev1.LaneStatus {
 	}
 	for _, peer := range l.log.Raft.Peers() {
 		status.Replicas = append(status.Replicas, &reprisev1.ReplicaStatus{
-			Node: peer.Node.String(), Healthy: peer.Healthy, Lag: peer.Lag, Learner: !peer.Voter,
+			Node: peer.Node.String(), Healthy: peer.Healthy && !l.log.Raft.Hung(peer.Node), Lag: peer.Lag, Learner: !peer.Voter,
 		})
 	}
 	l.leader.duties.Describe(status)

@@ -67,13 +67,7 @@ func (s survey) warnOfZones() {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("no zone is known for %s, and such a node is used last and counts as lost with any; "+
 			"run `reprise cluster zone ZONE NODE...`", nodeList(strays)))
 	}
-	var crowded []uint32
-	for _, lane := range s.Lanes {
-		if tally, size := s.tally(lane.WantedReplicas), len(lane.WantedReplicas); tally[""] == 0 && tally.With("") > zones.Share(size) {
-			crowded = append(crowded, lane.Lane)
-		}
-	}
-	if len(crowded) > 0 {
+	if crowded := reshape.Crowded(s.GetClusterResponse); len(crowded) > 0 {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("one zone has half or more of the replicas of %s; "+
 			"`reprise cluster balance` spreads them, if other zones have journal nodes to take them", LaneList(crowded)))
 	}

@@ -45,13 +45,8 @@ func (s survey) voters(lane *reprisev1.LaneStatus) (working []string, majority i
 	return working, all/2 + 1
 }
 
-// copies returns the workers whose copies of a shard could carry it. Copies that disagree are as good as one.
 func (s survey) copies(shard *reprisev1.ShardStatus) []string {
-	copies := slices.DeleteFunc(slices.Clone(shard.Workers), func(w string) bool { return !s.nodes[w].GetUp() || slices.Contains(shard.CatchingUp, w) })
-	if shard.Quarantined {
-		return copies[:min(1, len(copies))]
-	}
-	return copies
+	return reshape.CurrentCopies(s.GetClusterResponse, shard)
 }
 
 func (s survey) tolerance() *reprisev1.Tolerance {

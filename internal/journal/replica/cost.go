@@ -22,6 +22,8 @@ const (
 	lossEvery = 20 * time.Millisecond
 	// fullDisk stands for the delay of a disk that has no room.
 	fullDisk = 10 * time.Second
+	// hungAfter is more than a disk takes that is merely busy.
+	hungAfter = 3 * time.Second
 )
 
 // worse reports whether one delay is clearly longer than another.
@@ -83,6 +85,14 @@ func (g *Group) diskDelay() time.Duration {
 		delay = max(delay, g.now-queue[0].since)
 	}
 	return delay
+}
+
+// Hung reports whether a replica's disk keeps a write waiting for seconds. Such a replica still answers heartbeats.
+func (g *Group) Hung(node model.NodeID) bool {
+	if node == g.self {
+		return g.diskDelay() > hungAfter
+	}
+	return g.peer(node).diskDelay > hungAfter
 }
 
 func (g *Group) writeCost() time.Duration {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/zones"
@@ -31,7 +32,7 @@ func (p *plan) loads() (replicas, leads map[uint32]int) {
 func (p *plan) candidates() (ids []uint32) {
 	for _, node := range p.next.Nodes {
 		free := p.node(node.Id).GetDiskFreeBytes() // 0 if it is unknown
-		if p.node(node.Id).GetUp() && (free == 0 || free >= wal.DefaultReserveBytes) && !slices.Contains(p.next.Drained, node.Id) && !p.leased(node.Id) {
+		if p.node(node.Id).GetUp() && !p.node(node.Id).DiskStuck && (free == 0 || free >= wal.DefaultReserveBytes) && !slices.Contains(p.next.Drained, node.Id) && !p.leased(node.Id) {
 			ids = append(ids, node.Id)
 		}
 	}
@@ -59,16 +60,30 @@ func (p *plan) replaced(lane int, leaver, node uint32) []uint32 {
 	return p.ledFromZone(target)
 }
 
+// leaders returns those of some replicas that should lead. In the preferred zone, one that is down should not if another can.
+func (p *plan) leaders(replicas []uint32) []uint32 {
+	leaders := zones.Leaders(p.next, replicas)
+	up := slices.DeleteFunc(slices.Clone(leaders), func(id uint32) bool { return p.silent(id) || p.node(id).GetDiskStuck() })
+	if len(up) == 0 || !inLeaderZone(p.next, up[0]) {
+		return leaders
+	}
+	return up
+}
+
+func inLeaderZone(topology *journalpb.Topology, id uint32) bool {
+	return topology.LeaderZone != "" && zones.Of(topology, id) == topology.LeaderZone
+}
+
 // ledByIdlest puts first the replica that leads the fewest lanes, of those that should lead.
 func (p *plan) ledByIdlest(replicas []uint32) []uint32 {
 	_, leads := p.loads()
-	leader := slices.MinFunc(zones.Leaders(p.next, replicas), func(a, b uint32) int { return leads[a] - leads[b] })
+	leader := slices.MinFunc(p.leaders(replicas), func(a, b uint32) int { return leads[a] - leads[b] })
 	return append([]uint32{leader}, without(replicas, leader)...)
 }
 
-// ledFromZone changes the leader only if it is outside the preferred zone.
+// ledFromZone changes the leader only if it is not one of those that should lead.
 func (p *plan) ledFromZone(replicas []uint32) []uint32 {
-	if slices.Contains(zones.Leaders(p.next, replicas), replicas[0]) {
+	if slices.Contains(p.leaders(replicas), replicas[0]) {
 		return replicas
 	}
 	return p.ledByIdlest(replicas)
@@ -129,6 +144,34 @@ func (p *plan) moveWhere(worth func(exposure, relief int) bool) (moved bool) {
 // mendZones takes a step for each lane that rests on one zone more than it must, and reports whether there is any. The lanes must be settled.
 func (p *plan) mendZones() bool {
 	return p.moveWhere(func(exposure, _ int) bool { return exposure < 0 })
+}
+
+func zonesOf(status *reprisev1.GetClusterResponse, lane *reprisev1.LaneStatus) zones.Tally {
+	tally := zones.Tally{}
+	for _, node := range lane.WantedReplicas {
+		tally[findNode(status, node).GetZone()]++
+	}
+	return tally
+}
+
+// Crowded lists the lanes that have half or more of their replicas in one zone.
+func Crowded(status *reprisev1.GetClusterResponse) (lanes []uint32) {
+	for _, lane := range status.Lanes {
+		if tally := zonesOf(status, lane); tally[""] == 0 && tally.With("") > zones.Share(len(lane.WantedReplicas)) {
+			lanes = append(lanes, lane.Lane)
+		}
+	}
+	return lanes
+}
+
+// MendsZones reports whether a balance would make some lane rest less on one zone. status must list the nodes.
+func MendsZones(status *reprisev1.GetClusterResponse) bool {
+	return slices.ContainsFunc(Crowded(status), func(id uint32) bool {
+		replicas, tally := status.Lanes[id].WantedReplicas, zonesOf(status, status.Lanes[id])
+		return slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool {
+			return roleOf(node) == model.Journal && node.Up && !node.Drained && node.Zone != "" && !slices.Contains(replicas, node.Node) && tally[node.Zone]+1 < tally.With("")
+		})
+	})
 }
 
 // balance spreads each lane over the zones, then evens out replicas, and then leaders.

@@ -72,22 +72,13 @@ func movement(lane *reprisev1.LaneStatus) string {
 }
 
 // LaneProblems lists what is wrong with a lane that has a leader.
-func LaneProblems(lane *reprisev1.LaneStatus) []string { return laneProblems(lane) }
-
-// laneProblems leaves out the troubles of some nodes' own replicas.
-func laneProblems(lane *reprisev1.LaneStatus, ignored ...string) (problems []string) {
+func LaneProblems(lane *reprisev1.LaneStatus) (problems []string) {
 	add := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
 	if moving := movement(lane); moving != "" {
 		add("%s", moving)
 	}
 	for _, r := range lane.Replicas {
-		switch {
-		case r.Learner || slices.Contains(ignored, r.Node):
-		case !r.Healthy:
-			add("lane %d: %s is not keeping up, and is %d entries behind; it may be down, restarting or out of disk", lane.Lane, r.Node, r.Lag)
-		case r.Lag > lagEntries:
-			add("lane %d: %s is %d entries behind", lane.Lane, r.Node, r.Lag)
-		}
+		problems = append(problems, replicaProblems(lane, r)...)
 	}
 	unplaced := 0
 	for _, shard := range lane.Shards {
@@ -104,6 +95,26 @@ func laneProblems(lane *reprisev1.LaneStatus, ignored ...string) (problems []str
 		add("lane %d: %d shards run on fewer than two workers", lane.Lane, unplaced)
 	}
 	return problems
+}
+
+func replicaProblems(lane *reprisev1.LaneStatus, r *reprisev1.ReplicaStatus) []string {
+	switch {
+	case r.Learner:
+	case !r.Healthy:
+		return []string{fmt.Sprintf("lane %d: %s is not keeping up, and is %d entries behind; it may be down or restarting, or its disk full or stuck", lane.Lane, r.Node, r.Lag)}
+	case r.Lag > lagEntries:
+		return []string{fmt.Sprintf("lane %d: %s is %d entries behind", lane.Lane, r.Node, r.Lag)}
+	}
+	return nil
+}
+
+// CurrentCopies returns the workers whose copies of a shard could carry it. Copies that disagree are as good as one.
+func CurrentCopies(status *reprisev1.GetClusterResponse, shard *reprisev1.ShardStatus) []string {
+	copies := slices.DeleteFunc(slices.Clone(shard.Workers), func(w string) bool { return !findNode(status, w).GetUp() || slices.Contains(shard.CatchingUp, w) })
+	if shard.Quarantined {
+		return copies[:min(1, len(copies))]
+	}
+	return copies
 }
 
 // NodeProblems lists what is wrong with a node. A drained one may be stopped.

@@ -65,7 +65,8 @@ func (p *plan) leaseStop(request *reprisev1.LeaseStop, now model.Time) error {
 	reasons := MayStop(p.status, nodes...)
 	for _, other := range p.next.StopLeases {
 		if p.excludes(other, lease) {
-			reasons = append(reasons, fmt.Sprintf("%s has a lease to stop, and has yet to restart and catch up; if it is not to stop, give the lease back with --release", other.Name))
+			reasons = append(reasons, fmt.Sprintf("%s has a lease to stop, and has yet to restart and catch up; if it is not to stop, give the lease back with `reprise cluster may-stop %s --release`",
+				other.Name, strings.Replace(other.Name, "zone ", "--zone ", 1)))
 		}
 	}
 	if len(reasons) > 0 {
@@ -124,9 +125,12 @@ func covers(lease *journalpb.StopLease, id uint32) bool {
 	return slices.ContainsFunc(lease.Nodes, func(n *journalpb.LeasedNode) bool { return n.Id == id })
 }
 
-func (p *plan) leased(id uint32) bool {
-	return slices.ContainsFunc(p.next.StopLeases, func(lease *journalpb.StopLease) bool { return covers(lease, id) })
+// Leased reports whether a node has a lease to stop.
+func Leased(topology *journalpb.Topology, id uint32) bool {
+	return slices.ContainsFunc(topology.StopLeases, func(lease *journalpb.StopLease) bool { return covers(lease, id) })
 }
+
+func (p *plan) leased(id uint32) bool { return Leased(p.next, id) }
 
 // excludes reports whether a wanted lease has a node that stands in for one of a held lease: a replica of the same lane, or since
 // copies move freely, any other worker that is not drained.
@@ -164,7 +168,10 @@ func (p *plan) awaited(leased *journalpb.LeasedNode) bool {
 	restarted := startOf(node) != leased.StartedAt && startOf(node) >= leased.UnheardAt
 	return !node.GetReady() || !restarted || len(packProblems(node)) > 0 ||
 		slices.ContainsFunc(p.status.Lanes, func(lane *reprisev1.LaneStatus) bool {
-			r := findReplica(lane, node.Node)
-			return r != nil && (!r.Healthy || r.Lag > lagEntries)
+			if r := findReplica(lane, node.Node); r != nil {
+				return !r.Healthy || r.Lag > lagEntries
+			}
+			return !slices.Contains(lane.SlowWorkers, node.Node) &&
+				slices.ContainsFunc(lane.Shards, func(shard *reprisev1.ShardStatus) bool { return slices.Contains(shard.CatchingUp, node.Node) })
 		})
 }

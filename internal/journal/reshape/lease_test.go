@@ -55,12 +55,13 @@ func TestALeaseEndsOnceItsNodesHaveRestartedAndCaughtUp(t *testing.T) {
 		func(s status) { findNode(s, "journal-1").Ready = false },
 		func(s status) { findNode(s, "journal-1").Replicas = []*reprisev1.LocalReplica{{MissingPacks: 1}} },
 		func(s status) { findReplica(s.Lanes[2], "journal-1").Lag = lagEntries + 1 },
+		func(s status) { s.Lanes[1].Shards[0].CatchingUp = []string{"worker-1"} },
 	} {
 		c.pass(time.Minute)
 		c.wantNote("zone a has a lease")
 	}
 	c.distort = func(status) {}
-	c.pass(time.Minute)
+	c.pass(30 * time.Second)
 	c.wantNote("")
 	c.mayStop("b", "")
 }
@@ -98,4 +99,32 @@ func TestALeaseOutlastsAPauseOfItsNodes(t *testing.T) {
 		c.starts["journal-1"], c.starts["worker-1"] = 120, 120
 		c.mayStop("journal-2", "")
 	}
+}
+
+func (c *tended) ask(request *reprisev1.ChangeTopologyRequest) (why string) {
+	wanted, why, err := Step(c.topology, c.survey(), request)
+	if c.save(wanted); err != nil {
+		return err.Error()
+	}
+	return why
+}
+
+func TestNoChangeCountsOnANodeThatHasALease(t *testing.T) {
+	drain := func(node string) *reprisev1.ChangeTopologyRequest {
+		return &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: node}}}
+	}
+	c := newTended(t, 4)
+	c.mayStop("worker-1", "")
+	c.mayStop("journal-1", "")
+	for _, request := range []*reprisev1.ChangeTopologyRequest{drain("worker-2"), onNodes(1, 3), onNodes(1, 3, 4)} {
+		if why := c.ask(request); !strings.Contains(why, "has a lease to stop") {
+			t.Errorf("%v: %q", request, why)
+		}
+	}
+	if c.ask(drain("worker-1")); len(c.topology.Drained) != 1 {
+		t.Error("a worker's own lease keeps it from being drained")
+	}
+	c.silence(2)
+	c.pass(6 * time.Minute)
+	c.wantOn(0, 1, 3, 4)
 }

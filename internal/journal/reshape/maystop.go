@@ -6,51 +6,98 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 )
 
 // MayStop returns why some nodes should not be stopped now, or nothing if the cluster can both carry on without them
 // and take them back. If they are Indispensable, only the second is asked. status must list the nodes.
 func MayStop(status *reprisev1.GetClusterResponse, nodes ...model.NodeID) (reasons []string) {
-	names, replaceable := namesOf(nodes), Indispensable(status, nodes...) == ""
-	stops := func(node string) bool { return slices.Contains(names, node) }
+	s := stop{status, namesOf(nodes), Indispensable(status, nodes...) == ""}
 	for i, lane := range status.Lanes {
 		if lane.Leader == "" {
 			reasons = append(reasons, fmt.Sprintf("lane %d has no leader", lane.Lane))
 			continue
 		}
-		reasons = append(reasons, laneProblems(lane, names...)...)
-		if last := lastWithHistory(status, i, names); last != "" {
+		if last := lastWithHistory(status, i, s.names); last != "" {
 			reasons = append(reasons, last)
 		}
-		if workers := workersOf(lane); replaceable && slices.ContainsFunc(workers, stops) {
-			// A worker that has just died is still up by its last word, but has no copies.
-			others := slices.DeleteFunc(workers, func(w string) bool {
-				return stops(w) || slices.Contains(lane.SlowWorkers, w) || !findNode(status, w).GetUp() || findNode(status, w).GetDrained()
-			})
-			if len(others) < 2 {
-				reasons = append(reasons, fmt.Sprintf("lane %d needs two workers, and without %s it has only %v; the rest are down, slow or cut off", lane.Lane, those(names), others))
-			}
-		}
+		reasons = slices.Concat(reasons, s.replicasLacking(lane), s.copiesLacking(lane))
 	}
-	stopsJournal := slices.ContainsFunc(nodes, func(node model.NodeID) bool { return node.Role() == model.Journal })
-	// A leader's view of its peers is up to half a second old, so each journal node is asked too.
-	for _, other := range status.Nodes {
-		if owed := filesOwed(other); owed != "" && stops(other.Node) {
+	for _, name := range s.names {
+		if owed := filesOwed(findNode(status, name)); owed != "" {
 			reasons = append(reasons, owed)
 		}
-		if stops(other.Node) || !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return slices.Contains(lane.WantedReplicas, other.Node) }) {
+	}
+	said := map[string]bool{} // A node's trouble is one in each of its lanes.
+	return slices.DeleteFunc(reasons, func(reason string) bool {
+		defer func() { said[reason] = true }()
+		return said[reason]
+	})
+}
+
+// stop is that of some nodes. It is judged by what is left, so a fault elsewhere holds it up only if the two are too much together.
+type stop struct {
+	status      *reprisev1.GetClusterResponse
+	names       []string
+	replaceable bool
+}
+
+func (s stop) takes(node string) bool { return slices.Contains(s.names, node) }
+
+// replicasLacking names the troubles of a lane's other replicas, unless those that have none are enough.
+func (s stop) replicasLacking(lane *reprisev1.LaneStatus) (reasons []string) {
+	if !slices.ContainsFunc(lane.WantedReplicas, s.takes) && !slices.ContainsFunc(s.names, func(name string) bool { return findReplica(lane, name) != nil }) {
+		return nil
+	}
+	if moving := movement(lane); moving != "" {
+		return []string{moving}
+	}
+	sound := 0
+	for _, r := range lane.Replicas {
+		if s.takes(r.Node) {
 			continue
 		}
-		if !other.Ready {
-			reasons = append(reasons, NodeProblems(other)...)
-			continue
-		}
-		reasons = append(reasons, packProblems(other)...)
-		if lag := GridLag(other); lag > 0 && stopsJournal {
-			reasons = append(reasons, fmt.Sprintf("%s: its grid is %d epochs behind", other.Node, lag))
+		troubles := replicaTroubles(lane, r, findNode(s.status, r.Node))
+		if reasons = append(reasons, troubles...); len(troubles) == 0 {
+			sound++
 		}
 	}
+	if 2*sound > len(lane.Replicas) {
+		return nil
+	}
 	return reasons
+}
+
+// replicaTroubles says why a replica cannot be counted on. A leader's view of it is up to half a second old, so its node is asked too.
+func replicaTroubles(lane *reprisev1.LaneStatus, r *reprisev1.ReplicaStatus, node *reprisev1.NodeStatus) []string {
+	troubles := replicaProblems(lane, r)
+	switch {
+	case !node.GetUp():
+		return append(troubles, r.Node+" is down or cut off")
+	case !node.Ready:
+		return slices.Concat(troubles, []string{r.Node + " is not ready"}, NodeProblems(node))
+	case lane.Lane == uint32(model.ControlLane) && GridLag(node) > 0:
+		troubles = append(troubles, fmt.Sprintf("%s: its grid is %d epochs behind", r.Node, GridLag(node)))
+	}
+	return append(troubles, packProblems(node)...)
+}
+
+// copiesLacking says so if some of a lane's shards would wait for a second copy.
+func (s stop) copiesLacking(lane *reprisev1.LaneStatus) []string {
+	short := 0
+	for _, shard := range lane.Shards {
+		others := slices.DeleteFunc(CurrentCopies(s.status, shard), func(w string) bool {
+			return s.takes(w) || slices.Contains(lane.SlowWorkers, w) || findNode(s.status, w).Drained
+		})
+		if s.replaceable && slices.ContainsFunc(shard.Workers, s.takes) && len(others) < placement.Quorum {
+			short++
+		}
+	}
+	if short == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("lane %d needs two workers for each shard, and without %s, %d shards would lack them; the other copies are down, slow, catching up or in dispute",
+		lane.Lane, those(s.names), short)}
 }
 
 // Indispensable says why the cluster is too small to do without some nodes, however well the others are, or returns "".
@@ -102,13 +149,4 @@ func those(names []string) string {
 		return names[0]
 	}
 	return fmt.Sprintf("those %d nodes", len(names))
-}
-
-// workersOf lists those that run a lane's shards.
-func workersOf(lane *reprisev1.LaneStatus) (workers []string) {
-	for _, shard := range lane.Shards {
-		workers = append(workers, shard.Workers...)
-	}
-	slices.Sort(workers)
-	return slices.Compact(workers)
 }

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
 
 // A recovery may give up the removal of a node, or the revocation of a key. The archive's notices show those, and the cluster repeats them.
@@ -84,7 +84,8 @@ func Dismiss(current *journalpb.Topology, status *reprisev1.GetClusterResponse) 
 			err = p.drain(&reprisev1.DrainNode{Node: name(id)})
 		}
 		if err != nil {
-			if p.next = proto.CloneOf(current); wantedMajorities(current, id) && len(MayStop(status, model.NodeID(id))) == 0 {
+			// One that has just lost its keys still looks well, so none of them is counted on.
+			if p.next = proto.CloneOf(current); wantedMajorities(current, id) && len(MayStop(status, logbook.NodeIDs(current.Unwanted)...)) == 0 {
 				RevokeAll(p.next, id)
 			}
 		}
@@ -96,7 +97,7 @@ func Dismiss(current *journalpb.Topology, status *reprisev1.GetClusterResponse) 
 	return nil
 }
 
-// wantedMajorities reports whether each of a node's lanes has a majority with no unwanted node in it. One that has just lost its keys still looks well.
+// wantedMajorities reports whether each of a node's lanes has a majority with no unwanted node in it.
 func wantedMajorities(topology *journalpb.Topology, node uint32) bool {
 	return !slices.ContainsFunc(topology.Lanes, func(lane *journalpb.LaneConfig) bool {
 		unwanted := count(func(id uint32) bool { return slices.Contains(topology.Unwanted, id) }, lane.Replicas...)

@@ -105,11 +105,13 @@ func (p *plan) move(lane int, target []uint32) {
 	if len(leavers) > 0 && !givingUp {
 		kept = historyKeeps(p.status, lane, name(leavers[0]))
 	}
-	switch {
+	switch leased := slices.IndexFunc(step, p.leased); {
 	case !givingUp && (newcomers > 1 || outgoing > 1):
 		p.awaitSettled(lane)
 	case working <= len(step)/2 && working < len(step)-1:
 		p.await("lane %d would have %d working replicas of %d; start those that are down, or move them first", lane, working, len(step))
+	case len(leavers) > 0 && sound(leavers[0]) && leased >= 0 && count(func(id uint32) bool { return works(id) && !p.leased(id) }, step...) <= len(step)/2:
+		p.await("lane %d needs %s while %s has a lease to stop", lane, name(leavers[0]), name(step[leased]))
 	case kept != "":
 		p.await("%s", kept)
 	default:
@@ -190,7 +192,7 @@ func (p *plan) drainJournal(id uint32) (err error) {
 		}
 		p.move(lane, target)
 	}
-	if n := len(p.node(id).GetReplicas()); n > 0 && p.node(id).GetUp() {
+	if n := len(p.node(id).GetReplicas()); n > 0 && p.node(id).GetUp() && !p.node(id).DiskStuck {
 		p.await("%s has yet to delete %d lanes", name(id), n)
 	}
 	if owed := filesOwed(p.node(id)); owed != "" {

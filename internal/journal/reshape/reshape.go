@@ -180,8 +180,18 @@ func (p *plan) drain(drain *reprisev1.DrainNode) error {
 }
 
 func (p *plan) drainWorker(id model.NodeID) error {
-	if others := workersBesides(p.status, id.String()); others < 2 && !slices.Contains(p.next.Drained, uint32(id)) {
+	others, leased := workersBesides(p.status, id.String()), []string(nil)
+	for _, node := range p.status.Nodes {
+		if other, _ := model.ParseNode(node.Node); other != id && other.Role() == model.Worker && node.Up && !node.Drained && p.leased(uint32(other)) {
+			leased = append(leased, node.Node)
+		}
+	}
+	switch {
+	case slices.Contains(p.next.Drained, uint32(id)):
+	case others < 2:
 		return fmt.Errorf("two workers must agree on all that a job does, and without %s there would be %d; start another first", id, others)
+	case others-len(leased) < 2:
+		return fmt.Errorf("two workers must agree on all that a job does, and %s has a lease to stop; drain %s once that is back, or start another first", leased[0], id)
 	}
 	if n := copiesOn(p.status, id.String()); n > 0 {
 		p.await("%s still runs %d copies of shards", id, n)

@@ -52,7 +52,8 @@ func (g *grid) settle() {
 func (g *grid) status() *reprisev1.GetClusterResponse {
 	status := new(reprisev1.GetClusterResponse)
 	for _, node := range g.topology.Nodes {
-		status.Nodes = append(status.Nodes, &reprisev1.NodeStatus{Node: name(node.Id), Up: !slices.Contains(g.down, node.Id), FilesAwaitedBy: g.lackFiles})
+		up := !slices.Contains(g.down, node.Id)
+		status.Nodes = append(status.Nodes, &reprisev1.NodeStatus{Node: name(node.Id), Up: up, Ready: up, FilesAwaitedBy: g.lackFiles})
 	}
 	for i, config := range g.topology.Lanes {
 		lane := &reprisev1.LaneStatus{Lane: uint32(i), Leader: name(config.Replicas[0]), TopologyVersion: g.topology.Version}

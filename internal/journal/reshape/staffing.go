@@ -2,10 +2,24 @@ package reshape
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 )
+
+// DoubtCopies counts every copy that has yet to finish some epoch as catching up. One whose worker has just stopped looks current for seconds.
+func DoubtCopies(status *reprisev1.GetClusterResponse, epoch uint64) {
+	for _, lane := range status.Lanes {
+		for _, shard := range lane.Shards {
+			for i, reached := range shard.ReachedEpochs {
+				if reached < epoch && !slices.Contains(shard.CatchingUp, shard.Workers[i]) {
+					shard.CatchingUp = append(shard.CatchingUp, shard.Workers[i])
+				}
+			}
+		}
+	}
+}
 
 // Staffing waits for each shard to have all its copies, since only then can the cluster lose a worker without a stall.
 // It holds the shards that have been seen so: under load, some copy of a large cluster is always a little behind.

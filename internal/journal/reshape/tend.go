@@ -16,6 +16,9 @@ import (
 // DefaultReplaceAfter outlasts a machine's reboot.
 const DefaultReplaceAfter = 5 * time.Minute
 
+// leadAfter this long in silence, a node leaves the lead of its lanes to another of the preferred zone.
+const leadAfter = 3 * time.Second
+
 // Tender decides what a cluster does to its topology without an operator. It drains journal nodes that stay silent, resumes those
 // that return, finishes every drain, and ends stop leases. Each control replica keeps one, so that a new leader need not begin to wait again.
 type Tender struct {
@@ -40,9 +43,17 @@ func (t *Tender) overdue(topology *journalpb.Topology, id uint32) bool {
 	return t.silentFor[id] >= t.ReplaceAfter && !slices.Contains(topology.Drained, id)
 }
 
+// leadStrays reports whether some lane prefers a leader that is silent, though it has another replica in the preferred zone.
+func (t *Tender) leadStrays(topology *journalpb.Topology) bool {
+	return slices.ContainsFunc(topology.Lanes, func(lane *journalpb.LaneConfig) bool {
+		return t.silentFor[lane.Replicas[0]] >= leadAfter &&
+			slices.ContainsFunc(lane.Replicas, func(id uint32) bool { return inLeaderZone(topology, id) && t.silentFor[id] == 0 })
+	})
+}
+
 // HasWork reports whether Step may find any. A cluster that is well, or fully repaired, is not surveyed.
 func (t *Tender) HasWork(topology *journalpb.Topology) bool {
-	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
+	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || t.leadStrays(topology) || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
 		return t.overdue(topology, n.Id) || slices.Contains(topology.Silent, n.Id) && t.silentFor[n.Id] == 0 ||
 			slices.Contains(topology.Drained, n.Id) && replicates(topology, n.Id)
 	})
@@ -83,6 +94,9 @@ func (t *Tender) step(p *plan, now model.Time) string {
 	}
 	if repairing && p.spreadAgain() {
 		return "spreading the lanes over the zones, as a silent journal node has returned"
+	}
+	if t.leadStrays(p.next) && p.changes(func() { _ = p.preferZone(p.next.LeaderZone) }) { // An error changes nothing.
+		return "leading from another journal node of the preferred zone"
 	}
 	return ""
 }

@@ -258,3 +258,41 @@ func TestALaneGrowsOntoNodesThatWereSilentOnlyOnceAllKnowOfTheirReturn(t *testin
 	grow()
 	c.wantOn(0, 1, 2, 3, 4, 5)
 }
+
+func TestRepairTakesNoSpareWhoseDiskIsStuck(t *testing.T) {
+	c := newTended(t, 5)
+	c.distort = func(s *reprisev1.GetClusterResponse) { findNode(s, "journal-4").DiskStuck = true }
+	c.silence(1)
+	c.pass(6 * time.Minute)
+	c.wantOn(0, 2, 3, 5)
+}
+
+func TestAnotherNodeOfThePreferredZoneLeadsInPlaceOfASilentOne(t *testing.T) {
+	c := newTended(t, 5).inZones()
+	c.change(onNodes(1, 2, 3, 4, 5), "")
+	c.grid.step(ledFrom("a"))
+	for _, dead := range []int{1, 4} {
+		c.silence(dead)
+		c.pass(time.Minute)
+		if first := c.topology.Lanes[0].Replicas[0]; first != journal(5-dead) || c.HasWork(c.topology) {
+			t.Errorf("without journal-%d, %s should lead", dead, name(first))
+		}
+	}
+}
+
+func TestAZoneThatARepairHasCrowdedIsMendedOnceAnotherHasANode(t *testing.T) {
+	c := newTended(t, 4).inZones()
+	c.silence(2)
+	if c.pass(6 * time.Minute); len(Crowded(c.survey())) == 0 || MendsZones(c.survey()) {
+		t.Fatalf("with zone b away: %v", c.topology)
+	}
+	c.change(&reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_AddJournal{
+		AddJournal: &reprisev1.AddJournal{Node: "journal-5", ApiAddress: "j5:1", MeshAddress: "j5:2", Zone: "b"},
+	}}, "")
+	if !MendsZones(c.survey()) {
+		t.Error("zone b has a node again")
+	}
+	if c.change(balancing, ""); MendsZones(c.survey()) {
+		t.Error("the lanes are spread")
+	}
+}

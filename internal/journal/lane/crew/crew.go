@@ -118,7 +118,9 @@ func (c *Crew) Describe(status *reprisev1.LaneStatus) {
 			Millicores: uint32(c.describe(i).Millicores),
 		}
 		for _, run := range c.copiesOf(i) {
-			if shard.Workers = append(shard.Workers, run.Worker.String()); !run.KeepsUp || c.reached(i, run.Worker) == 0 {
+			reached := c.reached(i, run.Worker)
+			shard.Workers, shard.ReachedEpochs = append(shard.Workers, run.Worker.String()), append(shard.ReachedEpochs, uint64(reached))
+			if !run.KeepsUp || reached == 0 {
 				shard.CatchingUp = append(shard.CatchingUp, run.Worker.String())
 			}
 		}

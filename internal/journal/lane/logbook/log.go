@@ -86,7 +86,7 @@ func (l *Log) CopyRole() model.Role {
 // HealthyFollowers returns the other voters that keep up with this leader.
 func (l *Log) HealthyFollowers() (nodes []model.NodeID) {
 	for _, peer := range l.Raft.Peers() {
-		if peer.Healthy && peer.Voter && peer.Node != l.Env.Self().Node {
+		if peer.Healthy && peer.Voter && peer.Node != l.Env.Self().Node && !l.Raft.Hung(peer.Node) {
 			nodes = append(nodes, peer.Node)
 		}
 	}

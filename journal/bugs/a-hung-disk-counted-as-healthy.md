@@ -1,0 +1,13 @@
+# A replica whose disk hung counted as healthy
+
+**How it showed.** After 30 s without a finished sync, the cluster had "No problems" and would survive the loss of any journal node. One loss then stopped it.
+
+**Found by.** An independent tester (a model).
+
+**Cause.** A follower was healthy if it answered heartbeats, which takes no disk.
+
+**Fix.** A leader calls a replica unhealthy once a write has waited there for 3 s. A journal node whose disk finishes no write for 5 s is not ready, and is given no replicas.
+
+**Tests.** `hung_test.go` in `internal/journal/replica`, and `TestRepairTakesNoSpareWhoseDiskIsStuck`. The node's readiness has none.
+
+**Cost and limit.** A node whose log does not grow, such as a spare, writes the file `pulse` each second. Calls at a node with a hung disk can still hang.

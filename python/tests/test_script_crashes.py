@@ -26,6 +26,10 @@ LONGEST_PAUSE_S = 6
 LINES = 8
 
 
+def angle_in(program):
+    return float(re.search(r"ry\((.*?)\)", program)[1])
+
+
 class Trial:
     """One job, which meets one fault."""
 
@@ -143,9 +147,11 @@ class Trial:
             if status.state == "succeeded"
             else len(runs) <= rerun["commands_matched"]
         )
+        # The optimiser may come back to an angle, and the script does not print the evaluation in which it fails.
+        unprinted = [angle_in(str(each.request)) for each in job.commands()][-1:] if status.state == "failed" else []
         for program, times in Counter(runs).items():
-            angle = float(re.search(r"ry\((.*?)\)", program)[1])
-            assert times <= max(1, done.stdout.count(f"angle {angle:+.4f}")), program
+            angle = angle_in(program)
+            assert times <= max(1, done.stdout.count(f"angle {angle:+.4f}") + unprinted.count(angle)), program
         return status.state
 
 

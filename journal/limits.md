@@ -54,6 +54,9 @@ Nothing that the recovery wrote reaches a running node, so disks, clocks and mes
 A recovery cannot mark a copy that is offline. To wait for every worker would let a dead one stop a restart, and their folders may be copies too. A lease from the archive runs out in the first run as well.
 The proof ends when the archive, a worker or a journal node that knows of the recovery is reached, and [so does the service](bugs/replaced-folders-went-on-serving.md), though the archive is asked only every 5 s. The word of an agent, a runner or a client is not taken, since none may be able to stop a cluster.
 
+The converse holds too. A recovery that was rehearsed on copies, and one whose older folders were put back by mistake, leave the same folders, and their nodes tell the parent the same. It must stop in the second run, so a node of a rehearsal that reaches it stops it as well.
+An image from before the cluster both grew and was recovered is such a replaced folder, so a client's word does not stop it either.
+
 ## A machine that never returns
 
 Of N replicas, a commit has W. If u are unheard and s have old disks, every commit has a heard, sound holder exactly if u + s < W. After a stop of all, no disk can show that it is current, so s is the whole minority that the fault model allows.

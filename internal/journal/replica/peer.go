@@ -278,7 +278,8 @@ func (g *Group) tellDiverged(p *peer) {
 // diverged reports whether this is a leader, and a peer has committed an entry that the lane does not
 // hold. Only the loss of a majority can cause that, and Raft would take the peer's log for its own.
 func (g *Group) diverged(m *meshpb.ReplicaMessage) bool {
-	if g.role != raft.StateLeader || g.last.term != g.term || m.GetTerm() > g.term {
+	// A power cut can leave a snapshot without the term that was written after it.
+	if g.role != raft.StateLeader || g.last.term != g.term || max(m.GetTerm(), m.GetCommittedTerm()) > g.term {
 		return false
 	}
 	switch index, term := m.GetCommittedIndex(), m.GetCommittedTerm(); {

@@ -90,6 +90,8 @@ func (c *Content) read(i int, buffer []byte) ([]byte, error) {
 	return nil, c.changed()
 }
 
+const patiencePerFile = 100 * time.Millisecond
+
 // Upload gives a script's job some files, and returns once a majority has them. It sends only the pieces that the job's owner has not
 // sent before. progress, which may be nil, is told of those bytes.
 func (c *Client) Upload(ctx context.Context, job uint64, progress func(done, total uint64), contents ...*Content) error {
@@ -98,8 +100,10 @@ func (c *Client) Upload(ctx context.Context, job uint64, progress func(done, tot
 	for _, content := range contents {
 		request.Files = append(request.Files, content.layout)
 	}
+	// Each researcher's files are paced, so a long list may wait behind others.
+	patient := c.RetryingFor(c.retryFor + time.Duration(len(contents))*patiencePerFile)
 	for ctx = inOneHistory(ctx); ; {
-		kept, err := CallSlow(ctx, c, time.Second/2, API.KeepFiles, request)
+		kept, err := CallSlow(ctx, patient, time.Second/2, API.KeepFiles, request)
 		if err != nil || len(kept.Lacking) == 0 {
 			return err
 		} else if err := u.round(ctx, contents, kept.Lacking); err != nil {

@@ -28,7 +28,7 @@ func (o *Options) startFiles(credentials *pki.Credentials, topology func() *jour
 	config := files.Config{
 		Self: o.ID, Disk: fs, Topology: topology, Client: &http.Client{Transport: o.identity.Transport(transport)},
 		KeepLocal: o.Cluster.KeepLocal.Duration, Quota: min(o.Cluster.FilesMiB, math.MaxInt64>>21) << 20,
-		WritesPerSecond: int64(o.Cluster.FilesMiBPerSecond) << 20, Log: o.Log,
+		WritesPerSecond: int64(o.Cluster.FilesMiBPerSecond) << 20, Memory: MemoryBudget(o.Cluster), Log: o.Log,
 		Awaited: func(ctx context.Context, job uint64) bool {
 			return api.Load() == nil || api.Load().AwaitsFiles(ctx, job)
 		},

@@ -124,7 +124,7 @@ func (s *Store) wait(ctx context.Context, c *historypb.FileClaim, period time.Du
 
 // isLeftToArchive reports whether a node that lacks a claim need not fetch it.
 func (s *Store) isLeftToArchive(ctx context.Context, c *historypb.FileClaim) bool {
-	keep := s.keepLocal()
+	keep := s.keepFor(c, s.keepLocal())
 	if !s.isOld(c, keep) || s.isAwaited(ctx, c, keep) || slices.ContainsFunc(c.Files, func(file *reprisev1.FileLayout) bool { return !s.config.Archive.HasClaim(ctx, keyOf(c, file)) }) {
 		return false
 	}
@@ -145,14 +145,22 @@ func (s *Store) keepLocal() time.Duration {
 	return s.config.KeepLocal
 }
 
+func (s *Store) keepFor(c *historypb.FileClaim, usual time.Duration) time.Duration {
+	if s.crowds(c.Owner) {
+		return 0
+	}
+	return usual
+}
+
 func (s *Store) isOld(c *historypb.FileClaim, keep time.Duration) bool {
 	return s.config.Archive != nil && (keep == 0 || c.Time < time.Now().Add(-keep).UnixNano())
 }
 
 // release drops the claims that are left to the archive. No node can know that its copy is not the last, so each reads the archive's.
 func (s *Store) release(ctx context.Context) error {
-	keep, awaited := s.keepLocal(), map[uint64]bool{}
+	usual, awaited := s.keepLocal(), map[uint64]bool{}
 	for _, c := range s.shelf.all() {
+		keep := s.keepFor(c.FileClaim, usual)
 		isLost := func(file *reprisev1.FileLayout) bool {
 			_, lost := s.lost.Load(keyOf(c.FileClaim, file))
 			return lost

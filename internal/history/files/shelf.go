@@ -88,7 +88,9 @@ type shelf struct {
 	absent map[piece]bool
 	// loose has the time at which each such piece was last wanted.
 	loose map[owned]time.Time
-	bytes map[owner]int64
+	// bytes has what each researcher takes of the disk, and memory of the node's memory.
+	bytes, memory map[owner]int64
+	allMemory     int64
 }
 
 // openShelf returns a shelf even with an error, which then tells of claims that it must do without.
@@ -96,7 +98,7 @@ func openShelf(files disk.FS, quota int64) (*shelf, error) {
 	s := &shelf{
 		fs: files, quota: quota, run: mathrand.Uint64(), claims: map[hash]*claim{}, layouts: map[string]*reprisev1.FileLayout{},
 		listings: map[string]int{}, uses: map[piece]int{}, ownUses: map[owned]int{},
-		absent: map[piece]bool{}, loose: map[owned]time.Time{}, bytes: map[owner]int64{},
+		absent: map[piece]bool{}, loose: map[owned]time.Time{}, bytes: map[owner]int64{}, memory: map[owner]int64{},
 	}
 	var failures []error
 	list := func(folder string) map[string]bool {
@@ -166,6 +168,7 @@ func (s *shelf) account(o owned, change func()) {
 	charge := func(sign int64) {
 		if s.isLoose(o) || s.ownUses[o] > 0 {
 			s.bytes[o.owner] += sign * cost(o.size)
+			s.remember(o.owner, sign*pieceMemory)
 		}
 	}
 	charge(-1)
@@ -177,6 +180,7 @@ func (s *shelf) add(c *claim) {
 	who := ownerOf(c.Owner)
 	s.claims[c.id], c.seenAt = c, map[model.NodeID]uint64{}
 	s.bytes[who] += cost(proto.Size(c))
+	s.remember(who, memoryOf(c.FileClaim))
 	for _, file := range c.Files {
 		key := keyOf(c.FileClaim, file)
 		s.layouts[key] = cmp.Or(s.layouts[key], file)
@@ -383,6 +387,7 @@ func (s *shelf) drop(c *claim, archived bool) error {
 	}
 	who := ownerOf(c.Owner)
 	s.bytes[who] -= cost(proto.Size(c))
+	s.remember(who, -memoryOf(c.FileClaim))
 	for _, file := range c.Files {
 		if key := keyOf(c.FileClaim, file); countDown(s.listings, key) {
 			delete(s.layouts, key)

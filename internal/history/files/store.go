@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -40,6 +41,8 @@ type Config struct {
 	// KeepLocal is how long the node keeps files that the archive can have, and Quota and WritesPerSecond are in bytes. 0 means the default.
 	KeepLocal              time.Duration
 	Quota, WritesPerSecond int64
+	// Memory is the node's. 0 means no limit.
+	Memory int64
 	// Awaited, if set, reports whether a runner may yet need a job's files. They then stay, so that it can start while the archive is down.
 	Awaited func(ctx context.Context, job uint64) bool
 	Log     *slog.Logger
@@ -50,8 +53,10 @@ type Store struct {
 	config        Config
 	shelf         *shelf
 	reads, writes pace
-	spread        spreader
-	opened        time.Time
+	// arrivals has an *arrival for each researcher.
+	arrivals sync.Map
+	spread   spreader
+	opened   time.Time
 	// adopting lets one claim at a time be fetched, so that two holders who offer it do not cause two copies.
 	adopting chan struct{}
 	// failedAt has the time at which each node last failed to answer, and lost has the key of each file that nothing holds whole.
@@ -64,6 +69,7 @@ type Store struct {
 // Open reads what the node has. Run must follow.
 func Open(config Config) *Store {
 	config.KeepLocal = cmp.Or(config.KeepLocal, archive.DefaultKeepLocal)
+	config.Memory = cmp.Or(config.Memory, math.MaxInt64)
 	own, err := openShelf(config.Disk, cmp.Or(config.Quota, DefaultQuota))
 	if err != nil {
 		config.Log.Warn("some files cannot be read, and will come from their other holders", "error", err)

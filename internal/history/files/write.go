@@ -107,7 +107,7 @@ func (s *Store) putHere(ctx context.Context, researcher string, p piece, data []
 	} else if !alone {
 		step, err = gentleStep, s.writes.await(ctx, researcher, p)
 	}
-	if err := cmp.Or(err, s.shelf.admit(researcher, cost(p.size))); err != nil {
+	if err := cmp.Or(err, s.admit(researcher, cost(p.size), pieceMemory)); err != nil {
 		return err
 	}
 	return s.shelf.put(o, data, step)
@@ -117,6 +117,8 @@ func (s *Store) putHere(ctx context.Context, researcher string, p piece, data []
 func (s *Store) Keep(ctx context.Context, job Job, now model.Time, files []*reprisev1.FileLayout) (lacking [][]byte, _ error) {
 	if err := checkLayouts(files); err != nil || len(files) == 0 {
 		return nil, err
+	} else if len(files) > maxListed {
+		return nil, invalid("a request may list %d files, and this one lists %d", maxListed, len(files))
 	}
 	c := job.claim(files...)
 	c.Time = int64(now)
@@ -133,7 +135,7 @@ func (s *Store) Keep(ctx context.Context, job Job, now model.Time, files []*repr
 	return slices.CompactFunc(lacking, bytes.Equal), err
 }
 
-func (s *Store) keepHere(_ context.Context, c *historypb.FileClaim) (*reprisev1.KeepFilesResponse, error) {
+func (s *Store) keepHere(ctx context.Context, c *historypb.FileClaim) (*reprisev1.KeepFilesResponse, error) {
 	if err := checkLayouts(c.Files); err != nil {
 		return nil, err
 	}
@@ -142,6 +144,13 @@ func (s *Store) keepHere(_ context.Context, c *historypb.FileClaim) (*reprisev1.
 			return nil, invalid("job %d has the file %x already, with other pieces", c.Job, file.Sha256)
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	line := s.lineOf(c.Owner)
+	if line.turn.Acquire(ctx, 1) != nil {
+		return nil, tooFast(c.Owner)
+	}
+	defer line.turn.Release(1)
 	// All that is to come is weighed first, so that a file which cannot fit is refused before it is sent.
 	lacking, _ := s.shelf.sort(c)
 	bytes := cost(proto.Size(c))
@@ -149,8 +158,10 @@ func (s *Store) keepHere(_ context.Context, c *historypb.FileClaim) (*reprisev1.
 		bytes += cost(o.size)
 	}
 	if known, _ := s.shelf.lookUp(idOf(c)); !known {
-		if err := s.shelf.admit(c.Owner, bytes); err != nil {
+		if err := s.admit(c.Owner, bytes, memoryOf(c)+int64(len(lacking))*pieceMemory); err != nil {
 			return nil, err
+		} else if len(lacking) == 0 && s.config.Archive != nil && line.files.WaitN(ctx, len(c.Files)) != nil {
+			return nil, tooFast(c.Owner)
 		}
 	}
 	lacking, err := s.shelf.keep(c)

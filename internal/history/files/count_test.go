@@ -1,0 +1,79 @@
+package files
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+)
+
+// keepEmpty gives a job so many files of no size, which differ from those of any other round.
+func (c *cluster) keepEmpty(job Job, round, count int) error {
+	files := make([]*reprisev1.FileLayout, count)
+	for i := range files {
+		files[i] = &reprisev1.FileLayout{Sha256: binary.BigEndian.AppendUint64(make([]byte, 24), uint64(round<<32|i))}
+	}
+	_, err := c.nodes[0].Keep(c.Context(), job, model.Time(time.Now().UnixNano()), files)
+	return err
+}
+
+func TestEmptyFilesCountAgainstTheirOwnerUntilTheyAreDropped(t *testing.T) {
+	c := newCluster(t, Config{Memory: 128 << 20})
+	c.place(1)
+	if err := c.keepEmpty(alice, 0, maxListed+1); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("too long a list: %v", err)
+	}
+	for round := range 8 {
+		c.must(c.keepEmpty(alice, round, 10_000))
+	}
+	if err := c.keepEmpty(alice, 8, 10_000); connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Fatalf("past the bound: %v", err)
+	}
+	c.must(c.keepEmpty(alice, 0, 10_000))
+	own := c.nodes[0].shelf
+	c.must(own.drop(own.all()[0], true))
+	c.must(c.keepEmpty(alice, 8, 10_000))
+	c.must(c.keepEmpty(bob, 0, 10_000))
+}
+
+func TestAllResearchersTogetherLeaveRoomForALightOne(t *testing.T) {
+	c := newCluster(t, Config{Memory: 128 << 20})
+	c.place(1)
+	var refusal error
+	for i := 0; refusal == nil; i++ {
+		if refusal = c.keepEmpty(Job{ID: uint64(i + 10), Owner: fmt.Sprint("r", i)}, 0, 10_000); i > 11 {
+			t.Fatalf("%d researchers have 10,000 files each", i)
+		}
+	}
+	c.must(c.keepEmpty(bob, 0, 100))
+}
+
+func TestWithAnArchiveTooManyFilesWaitAndLeaveEarly(t *testing.T) {
+	c := newCluster(t, Config{Memory: 4 << 20, Archive: new(archive.Archive)})
+	c.place(1)
+	c.must(c.keepEmpty(alice, 0, 2000))
+	if err := c.keepEmpty(alice, 1, 2000); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("past the bound: %v", err)
+	}
+	if hers, his := c.nodes[0].keepFor(alice.claim(), time.Hour), c.nodes[0].keepFor(bob.claim(), time.Hour); hers != 0 || his != time.Hour {
+		t.Errorf("her files stay for %v, and his for %v", hers, his)
+	}
+}
+
+func TestOnlyWhatOutrunsTheArchiveWaits(t *testing.T) {
+	c := newCluster(t, Config{Archive: new(archive.Archive)})
+	c.place(1)
+	c.must(c.keepEmpty(alice, 0, maxListed))
+	if err := c.keepEmpty(alice, 1, maxListed); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("ahead of the pace: %v", err)
+	}
+	c.must(c.keepEmpty(alice, 0, maxListed))
+	c.must(c.keepEmpty(alice, 2, 20))
+	c.must(c.keepEmpty(bob, 0, maxListed))
+}

@@ -59,17 +59,44 @@ func (g *Grid) mayTake(p *plan, from *job) bool {
 	return author.GetOperator() && author.ActingFor == "" || Visible(from.info, p.job.info.Owner, g.projectsOf(p.job.info.Owner)...)
 }
 
-// follow counts a new plan against each array that it waits for.
-func (g *Grid) follow(p *plan) *refusal {
-	found, seen := []*plan{p}, map[*plan]bool{}
-	for i := 0; i < len(found); i++ {
-		for _, id := range found[i].awaited() {
-			if earlier, open := g.plans.all.Get(id); open && !seen[earlier] {
-				found, seen[earlier] = append(found, earlier), true
+// arraysBefore returns the arrays that a plan waits for, also through others. Each plan keeps its list, or every submission would walk all that it waits for.
+func (ps *plans) arraysBefore(p *plan) []*plan {
+	if p.traced {
+		return p.arrays
+	}
+	seen := map[*plan]bool{}
+	add := func(array *plan) {
+		if !seen[array] {
+			p.arrays, seen[array] = append(p.arrays, array), true
+		}
+	}
+	for _, id := range p.awaited() {
+		if earlier, open := ps.all.Get(id); open {
+			if earlier.spec().Array != nil {
+				add(earlier)
+			}
+			for _, array := range ps.arraysBefore(earlier) {
+				add(array)
 			}
 		}
 	}
-	arrays := slices.DeleteFunc(found[1:], func(earlier *plan) bool { return earlier.spec().Array == nil })
+	p.traced = true
+	return p.arrays
+}
+
+// untrace forgets the lists that a plan has gone into. An empty one can only stay empty.
+func (ps *plans) untrace(p *plan) {
+	for _, later := range ps.dependents[p.job.id] {
+		if len(later.arrays) > 0 {
+			later.arrays, later.traced = nil, false
+			ps.untrace(later)
+		}
+	}
+}
+
+// follow counts a new plan against each array that it waits for.
+func (g *Grid) follow(p *plan) *refusal {
+	arrays := g.plans.arraysBefore(p)
 	if at := slices.IndexFunc(arrays, func(array *plan) bool { return g.followers(array) >= maxFollowers }); at >= 0 {
 		return refuse(reprisev1.Reason_REASON_LIMIT, "%d jobs wait for one array already, which is the limit; submit this one once that has ended", maxFollowers)
 	}
@@ -79,9 +106,9 @@ func (g *Grid) follow(p *plan) *refusal {
 	return nil
 }
 
-// followers counts the plans that wait for an array, also through others.
+// followers counts the plans that wait for an array, also through others. Below the limit, it may include some that have ended.
 func (g *Grid) followers(array *plan) int {
-	if !g.Rules().CountsLiveFollowers() {
+	if !g.Rules().CountsLiveFollowers() || array.Followers < maxFollowers {
 		return int(array.Followers)
 	}
 	found, seen := []*plan{array}, map[*plan]bool{}

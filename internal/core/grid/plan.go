@@ -25,6 +25,9 @@ type plan struct {
 	// program is apart from the rest, which a save copies.
 	program *journalpb.Program
 	items   []string
+	// arrays, if traced, is what arraysBefore has found. It is not saved.
+	arrays []*plan
+	traced bool
 }
 
 // plans indexes all of them.
@@ -156,6 +159,9 @@ func (g *Grid) dropPlan(p *plan) {
 	j.account.add(-priceOf(p.spec()) - p.price())
 	ps.all.Delete(j.id)
 	ps.ready.Delete(j.id)
+	if p.spec().Array != nil || len(p.arrays) > 0 {
+		ps.untrace(p)
+	}
 	if ps.owned[j.info.Owner]--; ps.owned[j.info.Owner] == 0 {
 		delete(ps.owned, j.info.Owner)
 	}

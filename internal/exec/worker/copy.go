@@ -185,9 +185,9 @@ func (c *shardCopy) runSoon() {
 	}
 }
 
-// Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog, or with crossings on the disk, needs a thread of its own.
+// Brief implements actor.Brief. Loading a checkpoint takes long, and a copy with a backlog, or with outputs on the disk, needs a thread of its own.
 func (c *shardCopy) Brief() bool {
-	return c.subscriber.Restored() && !c.running && c.outbox.onDisk == 0
+	return c.subscriber.Restored() && !c.running && c.outbox.onDisk == 0 && (c.outputs.book == nil || c.outputs.book.OnDisk() == 0)
 }
 
 func (c *shardCopy) tick() {
@@ -218,6 +218,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 	c.closeCells()
 	news := c.subscriber.News
 	c.outputs = outputs{book: vouch.New(c.outbox.purse, c.orders.term, news.Origin)}
+	c.outputs.book.Shelve = c.governor.shelve
 	c.outputs.book.Forget(news.Settled, news.Delivered)
 	_, c.outputs.coverage = c.outputs.book.Progress(0)
 	c.governor.bytes = state.Size()

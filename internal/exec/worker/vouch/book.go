@@ -26,10 +26,15 @@ const (
 	unkeptFor = 30 * time.Second
 	// A crossing of up to packedBytes is kept as it will be sent. A larger one shares its body with the outbox.
 	packedBytes = 1 << 10
+	// A reply on the disk takes a round trip more, so one of up to shortReply goes there only once the purse is overdrawn.
+	shortReply = 16 << 10
 )
 
 // Book holds the outputs of one run of a copy.
 type Book struct {
+	// Shelve, if set, puts a reply on the disk. It returns nil if that has no room.
+	Shelve func(packed []byte) stored.Bytes
+
 	purse *budget.Purse
 	term  uint64
 	byID  map[gate.StreamID]*stream
@@ -39,8 +44,8 @@ type Book struct {
 	settled, after, covered model.Epoch
 
 	load load
-	// These are the bytes in memory.
-	replyBytes, crossingBytes int
+	// replyBytes includes the replies on the disk, which onDisk counts. crossingBytes is in memory.
+	replyBytes, onDisk, crossingBytes int
 
 	// room spares a short run its allocations.
 	room struct {
@@ -71,7 +76,7 @@ func (b *Book) AddCrossing(c Crossing) {
 	if c.Epoch <= b.settled {
 		return
 	}
-	o := output{epoch: c.Epoch, weight: weightOf(&c.Input), packed: pack(&c.Input)}
+	o := output{epoch: c.Epoch, weight: weightOf(&c.Input), packed: pack(&c.Input), shelved: c.Shelved}
 	if o.mark = gate.Mark(o.packed); len(c.Body) > packedBytes || c.Shelved != nil || c.Last || c.Unkept {
 		o.packed, o.crossing = nil, b.keepApart(c)
 	}
@@ -98,7 +103,22 @@ func (b *Book) AddReply(reply *meshpb.Output) {
 	o.packed = replies.Pack(reply)
 	o.mark = gate.Mark(o.packed)
 	b.replyBytes += markBytes + len(o.packed)
+	if size := len(o.packed); b.Shelve != nil && (size > shortReply && !b.purse.Fits(int64(size)) || size > CrossingWeight && b.purse.Overdrawn()) {
+		if o.shelved = b.Shelve(o.packed); o.shelved != nil {
+			o.packed = nil
+			b.onDisk++
+		}
+	}
+	b.purse.Keep(int64(len(o.packed)))
 	b.add(gate.StreamID{Cell: model.CellID(reply.Cell), Channel: gate.Replies}, reply.Number, o)
+}
+
+func (b *Book) dropReply(o *output) {
+	b.purse.Keep(-int64(len(o.packed)))
+	if b.replyBytes -= len(o.packed); o.shelved != nil {
+		b.replyBytes -= int(o.shelved.Size())
+		b.onDisk--
+	}
 }
 
 func (b *Book) add(id gate.StreamID, number uint64, o output) {
@@ -167,9 +187,8 @@ func (b *Book) Hear(m *meshpb.Passed, now time.Duration) {
 // pass notes that a stream's first n outputs need no more vouching in this term.
 func (b *Book) pass(s *stream, n int) {
 	for ; s.passed < n; s.passed++ {
-		if o := &s.outputs[s.passed]; s.Channel != gate.Replies {
-			b.arrive(s, o)
-		} else if s.passed >= s.done {
+		o := &s.outputs[s.passed]
+		if b.arrive(s, o); s.Channel == gate.Replies && s.passed >= s.done {
 			b.load.add(s.StreamID, -o.weight)
 		}
 	}
@@ -179,7 +198,7 @@ func (b *Book) pass(s *stream, n int) {
 func (b *Book) arrive(s *stream, o *output) {
 	if o.travelling {
 		o.travelling = false
-		b.purse.Arrived(model.LaneID(s.Channel), o.crossing.Shelved.Size())
+		b.purse.Arrived(s.lane(), o.shelved.Size())
 	}
 }
 
@@ -192,7 +211,7 @@ func (b *Book) finish(s *stream, n int) {
 	for b.pass(s, n); s.done < n; s.done++ {
 		o := &s.outputs[s.done]
 		if s.Channel == gate.Replies {
-			b.replyBytes -= len(o.packed)
+			b.dropReply(o)
 		} else {
 			b.crossingBytes -= len(o.packed)
 			weight += o.weight
@@ -202,7 +221,7 @@ func (b *Book) finish(s *stream, n int) {
 				b.purse.Arrived(c.Cell.Lane(), int64(len(c.Body)))
 			}
 		}
-		o.crossing, o.packed = nil, nil
+		o.crossing, o.packed, o.shelved = nil, nil, nil
 	}
 	b.load.add(s.StreamID, -weight)
 	if toGrid := b.byID[gate.StreamID{Cell: s.Cell}]; toGrid != nil && toGrid.sent < len(toGrid.outputs) {
@@ -268,6 +287,9 @@ func (b *Book) Progress(complete model.Epoch) (stamped model.Epoch, _ *meshpb.Co
 	}
 	return stamped, &meshpb.Coverage{Term: b.term, After: uint64(b.after), Through: uint64(replied)}
 }
+
+// OnDisk counts the replies that are there.
+func (b *Book) OnDisk() int { return b.onDisk }
 
 // CrossingBytes returns the memory of the bodies that await their stamps.
 func (b *Book) CrossingBytes() int { return b.crossingBytes }

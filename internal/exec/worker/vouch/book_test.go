@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
@@ -223,6 +224,57 @@ func TestPlantedBugsAreNoticed(t *testing.T) {
 		if seed == 200 {
 			t.Errorf("unnoticed: %s", name)
 		}
+	}
+}
+
+func TestRepliesBeyondThePurseWaitOnTheDiskAndReachEachLeader(t *testing.T) {
+	const memory, count = 20 << 20, 30
+	payload := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, 200<<10)}}
+	var pools []*budget.Pool
+	var books []*Book
+	var want []byte
+	for range 2 {
+		pool := budget.New(memory, nil)
+		b := New(pool.NewPurse(), 1, 0)
+		b.Shelve, want = func(packed []byte) stored.Bytes { return stored.Memory(packed) }, nil
+		for number := range uint64(count) {
+			reply := &meshpb.Output{Cell: uint64(cell), Number: number + 1, Epoch: 1, Payload: payload}
+			b.AddReply(reply)
+			want = append(want, replies.Pack(reply)...)
+		}
+		if kept := pool.Kept(); kept == 0 || kept > memory/20 || b.OnDisk() == 0 {
+			t.Fatalf("%d bytes count as in memory, and %d replies as on the disk", kept, b.OnDisk())
+		}
+		pools, books = append(pools, pool), append(books, b)
+	}
+	now := time.Second
+	for term := uint64(1); term <= 2; term++ {
+		leader := gate.New(term, 0)
+		var got []byte
+		for range 4 * count {
+			now += 50 * time.Millisecond
+			for i, b := range books {
+				b.SetTerm(term)
+				_, _ = b.Review(now, 0)
+				m := &meshpb.Vouch{Shard: uint32(cell.Shard())}
+				_, m.Coverage = b.Progress(0)
+				if err := b.Runs(now, false, func(run *gate.Run) { run.AddTo(m) }); err != nil {
+					t.Fatal(err)
+				}
+				leader.Take(model.NodeID(i+1), m)
+			}
+			got = append(got, slices.Concat(leader.Drain().Replies...)...)
+			if answer := leader.Answer(cell.Shard()); answer != nil {
+				books[0].Hear(answer, now)
+				books[1].Hear(answer, now)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("leader %d passes %d bytes of %d", term, len(got), len(want))
+		}
+	}
+	if books[0].Forget(1, 1); pools[0].Kept() != 0 || books[0].OnDisk() != 0 || books[0].replyBytes != 0 {
+		t.Errorf("%d bytes are left in the purse, and a book with %+v", pools[0].Kept(), books[0])
 	}
 }
 

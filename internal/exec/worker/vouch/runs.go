@@ -76,16 +76,19 @@ func (b *Book) bodies(s *stream, outputs []output) (bodies [][]byte, err error) 
 	for i, size := 0, 0; i < len(outputs) && size < runBytes; i++ {
 		o := &outputs[i]
 		body := o.packed
+		if o.shelved != nil {
+			if !s.wanted || !o.travelling && !b.purse.Travel(s.lane(), o.shelved.Size()) {
+				break
+			}
+			o.travelling = true
+			if body, err = stored.Read(o.shelved); err != nil {
+				return nil, err
+			}
+		}
 		if c := o.crossing; c != nil {
 			in := c.Input
-			if c.Shelved != nil {
-				if !s.wanted || !o.travelling && !b.purse.Travel(in.Cell.Lane(), c.Shelved.Size()) {
-					break
-				}
-				o.travelling = true
-				if in.Body, err = stored.Read(c.Shelved); err != nil {
-					return nil, err
-				}
+			if o.shelved != nil {
+				in.Body = body
 			}
 			body = pack(&in)
 		}

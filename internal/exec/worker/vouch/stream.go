@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 )
 
@@ -21,6 +22,8 @@ type output struct {
 	// It has one of these until it is done.
 	crossing *Crossing
 	packed   []byte
+	// shelved has the packed form of a reply, or the body of a crossing, if that is on the disk.
+	shelved stored.Bytes
 	// travelling says that its body has been read from the disk, and counts in the purse.
 	travelling bool
 }
@@ -48,6 +51,14 @@ type attempt struct {
 	supplyAt time.Duration
 	// The next output has waited since waitingAt, and been disputed since disputedAt, unless they are 0.
 	waitingAt, disputedAt time.Duration
+}
+
+// lane is the one that the outputs travel to.
+func (s *stream) lane() model.LaneID {
+	if s.Channel == gate.Replies {
+		return s.Cell.Lane()
+	}
+	return model.LaneID(s.Channel)
 }
 
 // floor counts the outputs that the gate may skip.

@@ -14,27 +14,56 @@ import (
 // LookAhead is how much further a slot knows its cell's flights, which covers a long trip of the cell or a stall of its lane.
 const LookAhead = model.Time(5 * time.Second)
 
+// Flight is the next commands of one window that have no outcome yet. Those of a cell on the disk stay there, but for the moment of their sending.
+type Flight struct {
+	Start       model.Time
+	Cell        model.CellID
+	Reservation uint64
+	// The commands are numbered from First through Last, and have about so many bytes.
+	First, Last uint64
+	Bytes       int
+
+	commands []*meshpb.Output
+	filed    stored.Bytes
+}
+
+// NewFlight takes at least one command.
+func NewFlight(start model.Time, commands []*meshpb.Output) Flight {
+	head := commands[0]
+	f := Flight{Start: start, Cell: model.CellID(head.Cell), Reservation: head.Reservation, First: head.Number, Last: commands[len(commands)-1].Number, commands: commands}
+	for _, command := range commands {
+		f.Bytes += proto.Size(command.Payload)
+	}
+	return f
+}
+
+// Commands returns them in order, or none if the disk fails.
+func (f *Flight) Commands() []*meshpb.Output {
+	if f.filed == nil {
+		return f.commands
+	}
+	var outputs meshpb.Outputs
+	if encoded, err := stored.Read(f.filed); err != nil || proto.Unmarshal(encoded, &outputs) != nil {
+		return nil
+	}
+	return outputs.Outputs
+}
+
 // flying is the part of a slot that knows its cell's commands while the cell cannot be asked.
 type flying struct {
-	flights []cell.Flight
+	flights []Flight
 	// flightsDue says that the cell was away when they were last wanted.
 	flightsDue bool
 }
 
-// filedFlight is a flight of a cell on the disk. It stays there too until its window is near.
-type filedFlight struct {
-	start   model.Time
-	encoded stored.Bytes
-}
-
-// Flights returns the next commands without an outcome, of each window that its agent knows by now. It leaves no cell out.
+// Flights returns that of each window that its agent knows by now. It leaves no cell out.
 // The grid's time may be later than the cells' by some lag.
-func (s *Set) Flights(lag time.Duration) (flights []cell.Flight) {
+func (s *Set) Flights(lag time.Duration) (flights []Flight) {
 	near := model.LeaseEnd(s.time + min(model.Time(lag), LookAhead))
 	for _, sl := range s.slots {
 		switch {
 		case sl.image != nil:
-			sl.flights = sl.image.readFlights(sl.flights, near)
+			sl.flights = sl.image.flights
 		case sl.away:
 			sl.flightsDue = true
 		default:
@@ -50,34 +79,25 @@ func (s *Set) Flights(lag time.Duration) (flights []cell.Flight) {
 }
 
 func (s *Set) noteFlights(sl *slot) {
-	sl.flying = flying{flights: sl.cell.AppendFlights(nil, model.LeaseEnd(s.time)+LookAhead)}
+	sl.flying = flying{flights: flightsOf(sl.cell, model.LeaseEnd(s.time)+LookAhead)}
+}
+
+func flightsOf(c *cell.Cell, before model.Time) (flights []Flight) {
+	for _, flight := range c.AppendFlights(nil, before) {
+		flights = append(flights, NewFlight(flight.Start, flight.Commands))
+	}
+	return flights
 }
 
 // fileFlights writes a cell's flights at the end of a file.
-func fileFlights(c *cell.Cell, file stored.File) (filed []filedFlight, err error) {
-	for _, flight := range c.AppendFlights(nil, model.Time(1<<63-1)) {
-		encoded, at := model.Marshal(&meshpb.Outputs{Outputs: flight.Commands}), file.Size()
+func fileFlights(c *cell.Cell, file stored.File) ([]Flight, error) {
+	flights := flightsOf(c, model.Time(1<<63-1))
+	for i := range flights {
+		encoded, at := model.Marshal(&meshpb.Outputs{Outputs: flights[i].commands}), file.Size()
 		if _, err := file.Write(encoded); err != nil {
 			return nil, err
 		}
-		filed = append(filed, filedFlight{flight.Start, stored.Section(file, at, int64(len(encoded)))})
+		flights[i].commands, flights[i].filed = nil, stored.Section(file, at, int64(len(encoded)))
 	}
-	return filed, nil
-}
-
-// readFlights adds the flights that have come near. One that cannot be read is tried again the next time.
-func (i *image) readFlights(flights []cell.Flight, near model.Time) []cell.Flight {
-	left := i.flights[:0]
-	for _, filed := range i.flights {
-		if filed.start < near {
-			var outputs meshpb.Outputs
-			if encoded, err := stored.Read(filed.encoded); err == nil && proto.Unmarshal(encoded, &outputs) == nil {
-				flights = append(flights, cell.Flight{Start: filed.start, Commands: outputs.Outputs})
-				continue
-			}
-		}
-		left = append(left, filed)
-	}
-	i.flights = left
-	return flights
+	return flights, nil
 }

@@ -187,7 +187,7 @@ func TestOpenCommandsSurviveACheckpoint(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.push(markerOf(3))
-	if open := r.Flights(0)[0].Commands; len(open) != 1 || open[0].Address != 4 || open[0].Epoch != 2 || open[0].Number != 1 {
+	if open := r.Flights(0)[0].Commands(); len(open) != 1 || open[0].Address != 4 || open[0].Epoch != 2 || open[0].Number != 1 {
 		t.Fatalf("the open commands are %v", open)
 	}
 	outcome := &model.Item{Flags: model.FlagLast, Reservation: 1, Command: 1}

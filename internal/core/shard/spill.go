@@ -22,7 +22,7 @@ type image struct {
 	bytecode string
 	state    stored.Bytes
 	hash     uint64
-	flights  []filedFlight
+	flights  []Flight
 	// unread marks a cell of a checkpoint. Only its bytecode and state are known, so it is loaded before the next one.
 	unread bool
 }
@@ -148,6 +148,7 @@ func (g *Governed) recall(sl *slot) {
 			return
 		default:
 			sl.cell, sl.image, sl.stay, sl.recalled, sl.weighDue = c, nil, stayFuel*sl.weight, true, true
+			sl.flightsDue = true
 			if g.spilled--; saved.unread {
 				g.moveOn(sl, sl.at.epoch-1)
 			}

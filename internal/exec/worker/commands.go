@@ -1,10 +1,11 @@
 package worker
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -18,6 +19,8 @@ const (
 	// lost on the way. It is more likely that the device is at work, so a larger command waits longer each time.
 	resendAfter = 500 * time.Millisecond
 	resendBytes = 256 << 10
+	// One look sends about lookBytes of the flights that have over smallFlight. Many short windows can come near at once.
+	lookBytes, smallFlight = 8 << 20, 256 << 10
 	// lookEvery is the most logical time between two looks at the flights. An idle cluster's marker does not wait for a tick.
 	lookEvery = model.Lease / 3
 	// markedEvery is the most time between two markers of a lane that is well.
@@ -72,27 +75,49 @@ func (s *commandSender) noteSilence(lag, committedLag time.Duration) {
 
 // note records that a command is being sent.
 func (s *commandSender) note(out *meshpb.Output, now time.Duration) {
-	if w := s.of(out, now); out.Number == w.last+1 {
+	if w := s.of(windowKey{out.Cell, out.Reservation}, out.Number, now); out.Number == w.last+1 {
 		w.last++
 	}
 }
 
-func (s *commandSender) of(out *meshpb.Output, now time.Duration) *sentCommands {
-	key := windowKey{out.Cell, out.Reservation}
+func (s *commandSender) of(key windowKey, head uint64, now time.Duration) *sentCommands {
 	if s.windows == nil {
 		s.windows = map[windowKey]*sentCommands{}
 	}
 	if s.windows[key] == nil {
-		s.windows[key] = &sentCommands{first: out.Number, last: out.Number - 1, head: out.Number, resendAt: now + resendAfter}
+		s.windows[key] = &sentCommands{first: head, last: head - 1, head: head, resendAt: now + resendAfter}
 	}
 	return s.windows[key]
 }
 
 // look returns the commands to send now, and forgets the windows that have none open.
-func (s *commandSender) look(flights []cell.Flight, now time.Duration) (outputs []*meshpb.Output) {
+func (s *commandSender) look(flights []shard.Flight, now time.Duration) (outputs []*meshpb.Output) {
 	s.lookedAt = s.markedAt
-	for _, flight := range flights {
-		outputs = s.of(flight.Commands[0], now).appendDue(outputs, flight.Commands, now)
+	var large []dueFlight
+	for i := range flights {
+		f := &flights[i]
+		w := s.of(windowKey{uint64(f.Cell), f.Reservation}, f.First, now)
+		if w.open = true; f.First != w.head {
+			w.head, w.resendAt = f.First, now+resendAfter
+		}
+		switch fresh := f.First < w.first || f.Last > w.last; {
+		case !fresh && now < w.resendAt:
+		case f.Bytes <= smallFlight:
+			outputs = w.appendDue(outputs, f.Commands(), now)
+		default:
+			large = append(large, dueFlight{Flight: f, sent: w})
+		}
+	}
+	room := lookBytes
+	for _, f := range inTurns(large) {
+		if room <= 0 {
+			break
+		}
+		before := len(outputs)
+		outputs = f.sent.appendDue(outputs, f.Commands(), now)
+		for _, command := range outputs[before:] {
+			room -= replies.Size(command)
+		}
 	}
 	maps.DeleteFunc(s.windows, func(_ windowKey, w *sentCommands) bool {
 		open := w.open
@@ -102,9 +127,27 @@ func (s *commandSender) look(flights []cell.Flight, now time.Duration) (outputs 
 	return outputs
 }
 
+type dueFlight struct {
+	*shard.Flight
+	sent *sentCommands
+	turn int
+}
+
+// inTurns puts each job's earliest flight before any job's next.
+func inTurns(flights []dueFlight) []dueFlight {
+	slices.SortStableFunc(flights, func(a, b dueFlight) int { return cmp.Compare(a.Start, b.Start) })
+	turns := map[model.JobID]int{}
+	for i, f := range flights {
+		flights[i].turn = turns[f.Cell.Job()]
+		turns[f.Cell.Job()]++
+	}
+	slices.SortStableFunc(flights, func(a, b dueFlight) int { return a.turn - b.turn })
+	return flights
+}
+
 func (w *sentCommands) appendDue(outputs, flight []*meshpb.Output, now time.Duration) []*meshpb.Output {
-	if head := flight[0].Number; head != w.head {
-		w.head, w.resendAt = head, now+resendAfter
+	if len(flight) == 0 {
+		return outputs // The disk is tried again at the next look.
 	}
 	resending, resent := now >= w.resendAt, 0
 	for _, command := range flight {
@@ -120,7 +163,7 @@ func (w *sentCommands) appendDue(outputs, flight []*meshpb.Output, now time.Dura
 	if resending {
 		w.resendAt = now + resendAfter*time.Duration(max(1, resent/resendBytes))
 	}
-	w.first, w.last, w.open = min(w.first, w.head), max(w.last, flight[len(flight)-1].Number), true
+	w.first, w.last = min(w.first, w.head), max(w.last, flight[len(flight)-1].Number)
 	return outputs
 }
 

@@ -2,12 +2,14 @@ package worker
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -44,7 +46,7 @@ func TestCommandsLeaveOnlyWhenTheirWindowIsNearAndAFewAtATime(t *testing.T) {
 		t.Fatalf("%d commands left over a second early", b.replies)
 	}
 	b.markUntil(2100 * time.Millisecond)
-	if flights := b.Flights(0); len(flights) != 1 || len(flights[0].Commands) != 20 {
+	if flights := b.Flights(0); len(flights) != 1 || len(flights[0].Commands()) != 20 {
 		t.Fatalf("%d flights", len(flights))
 	}
 	outcome := &model.Item{Flags: model.FlagLast, Reservation: 1, Command: 1}
@@ -79,8 +81,12 @@ func TestASpilledPartsCommandsWaitOnTheDisk(t *testing.T) {
 	if len(flights) != jobs || b.managed.Spilled() == 0 {
 		t.Fatalf("%d flights, with %d parts on the disk", len(flights), b.managed.Spilled())
 	}
+	// Only what is read anew each time is not kept in memory.
+	if !slices.ContainsFunc(b.Flights(0), func(f shard.Flight) bool { return f.Commands()[0] != f.Commands()[0] }) { //nolint:staticcheck // Each call reads.
+		t.Error("every near flight is kept in memory")
+	}
 	for _, flight := range flights {
-		if first := flight.Commands[0]; first.Number != 1 || len(first.Payload.GetJson()) < 100000 {
+		if first := flight.Commands()[0]; first.Number != 1 || len(first.Payload.GetJson()) < 100000 {
 			t.Errorf("a flight begins with command %d, of %d bytes", first.Number, len(first.Payload.GetJson()))
 		}
 	}
@@ -96,10 +102,31 @@ func TestAWindowThatMakesNoProgressCostsLittleOfTheLink(t *testing.T) {
 		}
 		sent := 0
 		for now := time.Duration(0); now < 10*time.Second; now += 250 * time.Millisecond {
-			sent += len(s.look([]cell.Flight{flight}, now))
+			sent += len(s.look([]shard.Flight{shard.NewFlight(0, flight.Commands)}, now))
 		}
 		if s.look(nil, 0); sent != want || len(s.windows) > 0 {
 			t.Errorf("commands of %d bytes were sent %d times in 10 s, not %d", size, sent, want)
+		}
+	}
+}
+
+func TestManyLargeFlightsLeaveAFewAtATimeAndHoldUpNoOtherJob(t *testing.T) {
+	flight := func(job, window, bytes int) shard.Flight {
+		payload := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, bytes)}}
+		return shard.NewFlight(model.Time(window), []*meshpb.Output{{Cell: uint64(cellOf(job)), Reservation: uint64(window), Number: 1, Payload: payload}})
+	}
+	flights := []shard.Flight{flight(2, 20, 4<<20), flight(1, 30, 100)}
+	for window := 5; window > 0; window-- {
+		flights = append(flights, flight(1, window, 4<<20))
+	}
+	var s commandSender
+	for _, want := range [][]uint64{{30, 1, 20}, {2, 3}, {4, 5}, nil} {
+		var windows []uint64
+		for _, command := range s.look(flights, 0) {
+			windows = append(windows, command.Reservation)
+		}
+		if !slices.Equal(windows, want) {
+			t.Errorf("a look sends the windows %v, not %v", windows, want)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		if held := pace.hold(last); held || !stopped {
 			stoppedFor = 0
 		}
-		files, left := s.scratchKilobytes(all), s.MemoryMiB<<10-asked.bytes.Load()>>10
+		files, left := s.scratchKilobytes(all)+memoryFilesKilobytes(all), s.MemoryMiB<<10-asked.bytes.Load()>>10
 		if resident += files; resident > left {
 			// This is slower to read, but counts a page once however many processes share it, and none that the kernel can read again from a file.
 			resident, _ = kilobytes(all, "smaps_rollup", "Pss_Anon:")
@@ -119,16 +119,48 @@ func procFile(names ...string) string {
 	return string(text)
 }
 
+// liveThread returns the folder in /proc that tells of a process. Its own says little once its main thread has ended, though others may run on.
+func liveThread(pid string) string {
+	hasMemory := func(folder string) bool { return !strings.HasPrefix(procFile(folder, "statm")+"0", "0") }
+	if !hasMemory(pid) {
+		threads, _ := os.ReadDir(filepath.Join("/proc", pid, "task")) // It may have ended.
+		for _, thread := range slices.Backward(threads) {
+			if folder := filepath.Join(pid, "task", thread.Name()); hasMemory(folder) {
+				return folder
+			}
+		}
+	}
+	return pid
+}
+
+// memoryFilesKilobytes sums the files of memfd_create that some processes have open, which lie in no folder and need not be mapped.
+func memoryFilesKilobytes(processes []string) (sum int64) {
+	seen := map[uint64]bool{}
+	for _, pid := range processes {
+		folder := filepath.Join("/proc", liveThread(pid), "fd")
+		open, _ := os.ReadDir(folder) // It may have ended.
+		for _, each := range open {
+			var file syscall.Stat_t
+			link := filepath.Join(folder, each.Name())
+			if target, _ := os.Readlink(link); strings.HasPrefix(target, "/memfd:") && syscall.Stat(link, &file) == nil && !seen[file.Ino] {
+				sum, seen[file.Ino] = sum+file.Blocks/2, true
+			}
+		}
+	}
+	return sum
+}
+
 // ofStatus has the field of a process's status that bounds each other.
 var ofStatus = map[string]string{"VmRSS:": "VmRSS:", "Pss_Anon:": "RssAnon:", "Pss_Shmem:": "RssShmem:"}
 
 // kilobytes sums a field of a file of each process, and says whether such a file shows one as stopped.
 func kilobytes(processes []string, file, field string) (sum int64, stopped bool) {
 	for _, pid := range processes {
-		text := procFile(pid, file)
+		thread := liveThread(pid)
+		text := procFile(thread, file)
 		_, rest, found := strings.Cut(text, "\n"+field)
 		if !found { // A process can hide its maps, but not its status.
-			_, rest, _ = strings.Cut(procFile(pid, "status"), "\n"+ofStatus[field])
+			_, rest, _ = strings.Cut(procFile(thread, "status"), "\n"+ofStatus[field])
 		}
 		var size int64
 		_, _ = fmt.Sscan(rest, &size) // One that has ended has none.

@@ -74,7 +74,7 @@ func (t *throttle) release() {
 
 // stops returns 1 for a process that is stopped, and 2 if it has been sent SIGSTOP again, which stays pending.
 func stops(pid string) int {
-	status := procFile(pid, "status")
+	status := procFile(liveThread(pid), "status")
 	if !strings.Contains(status, "\nState:\tT") {
 		return 0
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 const (
@@ -156,7 +157,7 @@ func (r *reader) each(ctx context.Context, n int, do func(ctx context.Context, i
 	group.SetLimit(readsAtOnce)
 	for i := range n {
 		if !r.serial {
-			group.Go(func() error { return do(ctx, i) })
+			group.Go(contain.Func(func() error { return do(ctx, i) }))
 		} else if err := do(ctx, i); err != nil {
 			_ = group.Wait() // only to release its context
 			return err

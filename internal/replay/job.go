@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 // chunkDigests is about how many of a cell's saved digests are in memory at a time.
@@ -113,7 +114,7 @@ func replayParts(ctx context.Context, src JobSource, parts []*partReplay, from m
 		group.SetLimit(runtime.GOMAXPROCS(0))
 		for i, p := range parts {
 			group.Go(func() error {
-				if err := do(ctx, i, p); err != nil {
+				if err := contain.Run(func() error { return do(ctx, i, p) }); err != nil {
 					return fmt.Errorf("replay %v from epoch %d: %w", p.cell, from, err)
 				}
 				return nil

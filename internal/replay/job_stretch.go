@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 const (
@@ -60,12 +61,15 @@ func (p *partReplay) replayStretches(ctx context.Context, src JobSource, bounds 
 		stretches[i] = s
 		running.Go(func() {
 			defer close(s.done)
-			if i > 0 {
-				s.err = s.load(later, src.(history.Source), p.player.threads)
-			}
-			if s.err == nil {
-				s.run(later, src, i < len(bounds)-2, progress)
-			}
+			s.err = contain.Run(func() error {
+				if i > 0 {
+					s.err = s.load(later, src.(history.Source), p.player.threads)
+				}
+				if s.err == nil {
+					s.run(later, src, i < len(bounds)-2, progress)
+				}
+				return s.err
+			})
 		})
 	}
 	joined := 0

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 // scheduler runs stations, on a pool or all on the caller's goroutine. It counts
@@ -79,7 +81,12 @@ func (st *station) enqueue(task func(), urgent bool) {
 // run takes turns until the station has nothing to do.
 func (st *station) run() {
 	defer st.scheduler.running.Done()
-	for st.turn() {
+	if bug := contain.Run(func() error {
+		for st.turn() {
+		}
+		return nil
+	}); bug != nil {
+		st.scheduler.fail(bug)
 	}
 }
 

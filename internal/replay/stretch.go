@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 const (
@@ -159,7 +160,7 @@ func (r *relay) sideBySide(ctx context.Context, bounds []model.Epoch) (joined []
 				if i > 0 {
 					s.opening = newSeam()
 				}
-				if s.err = replayStretch(ctx, reader, options, r.threads, s); !errors.Is(s.err, errMisled) || reader.patient {
+				if s.err = contain.Run(func() error { return replayStretch(ctx, reader, options, r.threads, s) }); !errors.Is(s.err, errMisled) || reader.patient {
 					return
 				}
 				s.misled, reader.patient = true, true

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 // Workers keep parts on their disks, so a job may hold far more than the node that replays it.
@@ -36,7 +37,7 @@ func replayApart(ctx context.Context, src JobSource, parts []*partReplay, cuts [
 	group, each := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for i, p := range parts {
-		group.Go(func() (err error) {
+		group.Go(contain.Func(func() (err error) {
 			defer func() { *p = partReplay{cell: p.cell} }()
 			alone[i], err = p.replayStretches(each, src, bounds, func(more uint64) {
 				mutex.Lock()
@@ -45,7 +46,7 @@ func replayApart(ctx context.Context, src JobSource, parts []*partReplay, cuts [
 				progress(sum / uint64(len(parts)))
 			})
 			return err
-		})
+		}))
 	}
 	if err := group.Wait(); err != nil {
 		return err

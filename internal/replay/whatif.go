@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 // WhatIf replays the history as if a fault had never happened, and compares
@@ -301,7 +302,7 @@ func (w *whatIf) runBusy(ctx context.Context, shards []*imaginedShard) error {
 	group.SetLimit(w.parallel)
 	for _, s := range shards {
 		if s.busy {
-			group.Go(func() error { return runDry(ctx, s.set) })
+			group.Go(contain.Func(func() error { return runDry(ctx, s.set) }))
 		}
 	}
 	err := group.Wait()

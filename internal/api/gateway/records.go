@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
@@ -80,13 +81,14 @@ func (g *Gateway) streamLogs(ctx context.Context, query records.Query, send func
 	} else if query.Job != nil {
 		query.Source = g.historyOf(query.Job)
 	}
+	query.Charge = exchangeOf(ctx).holdOrEnd
 	if err = g.records.logs.Stream(replay.WithRoom(ctx, g.records.room), query, send); errors.Is(err, records.ErrBadQuery) {
 		return firstInvalid(err)
 	} else if errors.Is(err, records.ErrDiverged) || cluster.Damaged(err) {
 		return connect.NewError(connect.CodeDataLoss, err)
 	} else if errors.Is(err, cluster.ErrUnavailable) {
 		return connect.NewError(connect.CodeUnavailable, err)
-	} else if lacksRoom(err) {
+	} else if lacksRoom(err) || g.logBug(err) {
 		return replayError(err)
 	}
 	return err
@@ -135,7 +137,10 @@ func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.W
 		end, err := g.door.takeReplayTurn(ctx, turns)
 		if err == nil {
 			defer end()
-			result, err = work(replay.WithRoom(ctx, g.records.room))
+			err = contain.Run(func() (err error) {
+				result, err = work(replay.WithRoom(ctx, g.records.room))
+				return err
+			})
 		}
 		done <- err
 	}()
@@ -147,11 +152,21 @@ func runReplay[Response any](ctx context.Context, g *Gateway, turns *semaphore.W
 			}
 		case err := <-done:
 			if err != nil {
+				g.logBug(err)
 				return replayError(err)
 			}
 			return stream.Send(result)
 		}
 	}
+}
+
+// logBug reports whether an error is a contained panic.
+func (g *Gateway) logBug(err error) bool {
+	bug, isBug := errors.AsType[*contain.Bug](err)
+	if isBug {
+		g.log.Error("a replay has panicked", "cause", bug.Cause, "stack", bug.Stack)
+	}
+	return isBug
 }
 
 func lacksRoom(err error) bool {

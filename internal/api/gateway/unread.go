@@ -64,6 +64,15 @@ func (e *exchange) Release(n int) {
 	}
 }
 
+// holdOrEnd charges for memory that a slow reader keeps in use. If there is no room for that, its request ends.
+func (e *exchange) holdOrEnd(n int) (release func()) {
+	if n = min(n, largestCharge); e.Hold(n) != nil {
+		e.evict()
+		n = 0
+	}
+	return func() { e.Release(n) }
+}
+
 // excess returns by how much a caller's answers, and all that the node holds, are past half of their room. It needs the lock.
 func (d *door) excess(caller access.Caller) (own, all int) {
 	if held := d.held[caller]; held != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 // stallFor is how long a copy waits before it tries again what is likely to fail again.
@@ -66,9 +67,9 @@ func (f *Subscriber) Reject(cause error) {
 
 // Stall says that the machine cannot go on. The next session begins after a while.
 func (f *Subscriber) Stall(cause error) {
-	if bug, isBug := errors.AsType[*PanicError](cause); isBug {
+	if bug, isBug := errors.AsType[*contain.Bug](cause); isBug {
 		f.env.Log().Error("a copy has met a bug, and will start again from a checkpoint",
-			"lane", f.lane, "shard", f.shard, "panic", fmt.Sprint(bug.cause), "stack", string(bug.stack))
+			"lane", f.lane, "shard", f.shard, "panic", bug.Cause, "stack", bug.Stack)
 	}
 	f.Troubles.Running, f.setbacks.stalledIn, f.setbacks.retryAt = cause, f.epoch, f.env.Uptime()+stallFor
 	f.Begin()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 // contain leaves a panic to show where there are no threads, as under a seed.
@@ -25,7 +26,7 @@ func (c *shardCopy) restartIfLost() {
 		return
 	}
 	c.closeCells()
-	if _, isBug := errors.AsType[*copies.PanicError](err); isBug {
+	if _, isBug := errors.AsType[*contain.Bug](err); isBug {
 		c.subscriber.Stall(err)
 	} else if errors.Is(err, stored.ErrDamaged) {
 		c.env.Log().Error("a part cannot be read back from the disk; starting its shard again from a checkpoint", "error", err)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
@@ -39,6 +41,8 @@ type cursor struct {
 	digests  []model.CellDigest
 	blocks   [][]byte
 	maxBytes int
+	// bytes is the size of the blocks, from when they are got until the query asks for one after the last.
+	bytes int
 	// checked says that blocks[0] matches its digest.
 	checked    bool
 	err        error
@@ -52,12 +56,13 @@ func (c *cursor) prepare() error {
 	}
 	r, want := c.reader, c.digests[0]
 	if len(c.blocks) == 0 {
-		if c.err = replay.CheckRoom(r.ctx, int64(c.maxBytes)); c.err != nil {
+		if c.err = c.awaitRoom(); c.err != nil {
 			return c.err
 		}
 		if c.blocks, c.err = r.fetch(c.digests, c.maxBytes); c.err != nil {
 			return c.err
 		}
+		c.weigh()
 	}
 	if r.probe.Accepts(c.blocks[0], want) {
 		r.cached.Add(1)
@@ -66,9 +71,33 @@ func (c *cursor) prepare() error {
 		if r.derived.Add(1); r.inTurn && c.err == nil {
 			c.endTurn()
 		}
+		c.hold(max(c.bytes, len(c.blocks[0])))
 	}
 	c.checked = c.err == nil
 	return c.err
+}
+
+// awaitRoom gives other readers' blocks some time to leave, once the query has nothing of its own to free.
+func (c *cursor) awaitRoom() error {
+	r := c.reader
+	for giveUp := time.Now().Add(stalledAfter); ; history.Sleep(r.ctx, slowAfter) {
+		if err := replay.CheckRoom(r.ctx, int64(c.maxBytes)); err == nil || !r.inTurn || r.ctx.Err() != nil || time.Now().After(giveUp) {
+			return err
+		}
+	}
+}
+
+func (c *cursor) weigh() {
+	bytes := 0
+	for _, block := range c.blocks {
+		bytes += len(block)
+	}
+	c.hold(bytes)
+}
+
+func (c *cursor) hold(bytes int) {
+	c.reader.held.Add(int64(bytes - c.bytes))
+	c.bytes = bytes
 }
 
 // endTurn derives as many more blocks as the cursor may hold, since its next turn starts from a checkpoint again.
@@ -81,6 +110,7 @@ func (c *cursor) endTurn() {
 		}
 		c.blocks, size = append(c.blocks, block), size+len(block)
 	}
+	c.weigh()
 	c.freeDerivation()
 }
 
@@ -105,6 +135,7 @@ func (c *cursor) next() ([]byte, error) {
 
 func (c *cursor) endBatch(through model.Epoch) {
 	c.digests, c.blocks = nil, nil
+	c.hold(0)
 	if c.derivation != nil && c.derivation.at+idleEpochs < through {
 		c.stopDeriving()
 	}
@@ -146,8 +177,10 @@ func (c *cursor) startDeriving(from model.Epoch) {
 	through := max(model.Epoch(r.last.Load()), c.digests[len(c.digests)-1].Epoch)
 	go func() {
 		defer close(d.blocks)
-		d.err = replay.Derive(ctx, r.src, c.id.lane, c.id.shard, cells, from, through, func(digest model.CellDigest, records []byte) error {
-			return d.offer(ctx, derivedBlock{digest: digest, records: records})
+		d.err = contain.Run(func() error {
+			return replay.Derive(ctx, r.src, c.id.lane, c.id.shard, cells, from, through, func(digest model.CellDigest, records []byte) error {
+				return d.offer(ctx, derivedBlock{digest: digest, records: records})
+			})
 		})
 	}()
 }

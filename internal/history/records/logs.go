@@ -99,6 +99,8 @@ type Query struct {
 	Blocks record.Filter
 	// Probe does too, and spares the blocks in the cache their way here.
 	Probe record.Probe
+	// Charge, if set, is told how many bytes of blocks the query holds while its reader is slow. It returns what to call once that reads on.
+	Charge func(bytes int) (release func())
 }
 
 // Stream sends the answer to a query. Whatever it has sent when it fails is a

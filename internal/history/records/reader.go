@@ -23,6 +23,8 @@ const (
 	// batchBytes is about how much of the cache it holds at once.
 	batchBytes      = 16 << 20
 	parallelFetches = 16
+	// A reader that takes slowAfter over one response is charged for the query's blocks, if those are over freeBytes.
+	slowAfter, freeBytes = 250 * time.Millisecond, 128 << 10
 )
 
 var errBatchFull = errors.New("the batch is full")
@@ -43,6 +45,9 @@ type reader struct {
 	done, last atomic.Uint64
 
 	shards map[shardID]*cursor
+	// held is the sum of the cursors' bytes.
+	held   atomic.Int64
+	charge func(bytes int) (release func())
 	// derivations ends every derivation in progress when it is cancelled.
 	derivations       context.Context
 	cancelDerivations context.CancelFunc
@@ -51,18 +56,23 @@ type reader struct {
 }
 
 func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter, send func(*reprisev1.LogsResponse) error) *reader {
-	r := &reader{Service: s, src: query.Source, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), probe: query.Probe, shards: map[shardID]*cursor{}}
+	r := &reader{Service: s, src: query.Source, ctx: ctx, filter: cmp.Or(query.Blocks, kinds), probe: query.Probe, shards: map[shardID]*cursor{}, charge: query.Charge}
 	r.derivations, r.cancelDerivations = context.WithCancel(ctx)
-	r.out = &responder{clock: clock{src: r.src}, kinds: kinds, binary: query.Binary, whole: query.Whole, raw: query.Raw, send: func(response *reprisev1.LogsResponse) error {
+	r.out = &responder{clock: clock{src: r.src}, kinds: kinds, binary: query.Binary, whole: query.Whole, send: func(response *reprisev1.LogsResponse) error {
 		// A derivation holds a whole shard in memory, which a stalled reader must not keep.
 		stalled := time.AfterFunc(stalledAfter, r.cancelDerivations)
-		err := send(response)
+		err := r.handOver(func() error { return send(response) })
 		if !stalled.Stop() {
 			r.stopDeriving()
 			r.derivations, r.cancelDerivations = context.WithCancel(ctx)
 		}
 		return err
 	}}
+	if query.Raw != nil {
+		r.out.raw = func(d model.CellDigest, block []byte) error {
+			return r.handOver(func() error { return query.Raw(d, block) })
+		}
+	}
 	switch job := query.Job; {
 	case job == nil && query.Request.GetGridOnly():
 		r.cells = []model.CellID{model.Grid}
@@ -72,6 +82,20 @@ func newReader(ctx context.Context, s *Service, query Query, kinds record.Filter
 		r.cells = CellsOf(job)
 	}
 	return r
+}
+
+// handOver runs a step that may wait for the reader.
+func (r *reader) handOver(step func() error) error {
+	if held := r.held.Load(); held > freeBytes && r.charge != nil {
+		charged := make(chan func(), 1)
+		slow := time.AfterFunc(slowAfter, func() { charged <- r.charge(int(held)) })
+		defer func() {
+			if !slow.Stop() {
+				(<-charged)()
+			}
+		}()
+	}
+	return step()
 }
 
 // CellsOf lists a job's cells, by part. One that was refused has none.

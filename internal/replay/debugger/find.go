@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
 const (
@@ -186,7 +187,11 @@ func (s *Session) findInPieces(ctx context.Context, job *reprisev1.Job, part *ui
 		done := make(chan result, 1)
 		results = append(results, done)
 		searching.Go(func() {
-			found, err := s.findIn(ctx, job, part, from+span*i/pieces, from+span*(i+1)/pieces-1, wanted)
+			var found *spot
+			err := contain.Run(func() (err error) {
+				found, err = s.findIn(ctx, job, part, from+span*i/pieces, from+span*(i+1)/pieces-1, wanted)
+				return err
+			})
 			done <- result{found, err}
 		})
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/contain"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
@@ -146,9 +147,13 @@ func (s *Session) guessView(ctx context.Context, stop spot) *guessedView {
 	g := &guessedView{place: stop.Place, cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(g.done)
-		if view, err := s.view(ctx, stop.job, stop.cell, stop.Epoch, &stop); err == nil { // Otherwise it is tried again.
-			g.view = view
-		}
+		_ = contain.Run(func() error { // After any failure it is tried again.
+			view, err := s.view(ctx, stop.job, stop.cell, stop.Epoch, &stop)
+			if err == nil {
+				g.view = view
+			}
+			return err
+		})
 	}()
 	return g
 }

@@ -127,7 +127,7 @@ func lastFailures(entries []record.Entry) map[record.Place]bool {
 		switch {
 		case wentOn == record.MainStrand:
 			return places
-		case e.Op == record.OpStep && json.Unmarshal([]byte(e.Answer), &answer) == nil && answer.Raised != "":
+		case e.Op == record.OpStep && json.Unmarshal(loggedOf(&e), &answer) == nil && answer.Raised != "":
 			if !failed[e.Strand] && (wentOn == "" || isWithin(wentOn, answer.Strand)) {
 				places[e.Place] = true
 			}
@@ -141,12 +141,18 @@ func lastFailures(entries []record.Entry) map[record.Place]bool {
 	return places
 }
 
+// loggedOf is for a search. An answer that cannot be read back ends the script once it is asked for.
+func loggedOf(e *record.Entry) []byte {
+	answer, _ := e.Logged()
+	return answer
+}
+
 // originOf says whether a hash begins that of one of the job's inputs, or of a file as a recorded step left it.
 func (h *host) originOf(hash string) string {
 	if slices.ContainsFunc(h.record.Manifest.Files, func(f record.File) bool { return strings.HasPrefix(f.SHA256, hash) }) {
 		return "input"
 	}
-	if slices.ContainsFunc(h.record.Entries, func(e record.Entry) bool { return e.Op == record.OpStep && strings.Contains(e.Answer, hash) }) {
+	if slices.ContainsFunc(h.record.Entries, func(e record.Entry) bool { return e.Op == record.OpStep && bytes.Contains(loggedOf(&e), []byte(hash)) }) {
 		return "step"
 	}
 	return ""

@@ -33,6 +33,25 @@ for name in ("here", "/tmp/there", "/dev/shm/too"):
 time.sleep(5)
 """
 
+HIDING = """
+import ctypes, os, threading, time
+def hold():
+    time.sleep(0.5)
+    held = b"x" * (200 << 20)
+    time.sleep(30)
+    os._exit(0)
+if os.fork() == 0:
+    threading.Thread(target=hold).start()
+    ctypes.CDLL(None).pthread_exit(None)
+os.wait()
+"""
+
+UNMAPPED = """
+import os, time
+os.posix_fallocate(os.memfd_create("x"), 0, 200 << 20)
+time.sleep(30)
+"""
+
 ASKING = """
 import os, socket, time
 host = socket.socket(socket.AF_UNIX)
@@ -154,6 +173,8 @@ for method, request in [
         pytest.param(LEAVING, {"time": 3}, "time limit of 3s", id="leaving"),
         pytest.param("#" * (1 << 20), {"memory": 1}, "memory limit of 1 MiB", id="large"),
         (WRITING, {"memory": 150}, "memory limit"),
+        pytest.param(HIDING, {"memory": 150}, "memory limit", id="hiding"),
+        pytest.param(UNMAPPED, {"memory": 150}, "memory limit", id="unmapped"),
         (ASKING, {"memory": 150}, "memory limit"),
         ("import os\nos.posix_fallocate(os.open('x', os.O_CREAT | 1), 0, 200 << 20)", {"memory": 150}, "No space"),
         ("import time\ntime.sleep(600)", {"time": 1}, "time limit of 1s"),

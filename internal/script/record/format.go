@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -226,7 +227,7 @@ type Entry struct {
 	// Commands is how many were submitted, and Bytes the room that they took in the job.
 	Commands int `json:"commands,omitempty"`
 	Bytes    int `json:"bytes,omitempty"`
-	// Answer is JSON text. A long one is stored as AnswerFile.
+	// Answer is JSON text. A long one is stored as AnswerFile. In a record that has been read, use Logged or AnswerOf.
 	Answer     string `json:"answer,omitempty"`
 	AnswerFile *File  `json:"answer_file,omitempty"`
 	// File is the output that was saved, a step's large result, a module that the manifest lacks, or what was read of another job.
@@ -235,6 +236,8 @@ type Entry struct {
 	Borrowed bool `json:"borrowed,omitempty"`
 	// Elapsed is how long the job's incarnations had run when it was logged.
 	Elapsed time.Duration `json:"-"`
+
+	aside *io.SectionReader
 }
 
 // Files returns those that the entry names. With the manifest's, they are all that a job has.

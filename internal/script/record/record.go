@@ -32,6 +32,8 @@ type Record struct {
 	// logged has the files of format 1, by hash.
 	logged   map[string][]byte
 	arriving loggedFile
+	// aside is nil if all answers stay in memory.
+	aside *aside
 	// elapsed is how long the script had run by the time of its latest telemetry.
 	elapsed time.Duration
 	latest  time.Time
@@ -56,6 +58,7 @@ func Read(ctx context.Context, api *client.Client, job *reprisev1.Job, throughEp
 		return nil, err
 	}
 	r.FetchFrom(api)
+	r.aside = new(aside)
 	request := &reprisev1.LogsRequest{Job: job.Id, Kinds: Kinds, ThroughEpoch: throughEpoch}
 	return r, api.Logs(ctx, request, func(response *reprisev1.LogsResponse) error { return r.Add(response.Blocks...) })
 }
@@ -118,6 +121,7 @@ func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
 	case EntryName:
 		err := appendJSON(&r.Entries, text)
 		r.Entries[len(r.Entries)-1].Elapsed = r.elapsed
+		r.aside.take(&r.Entries[len(r.Entries)-1])
 		return err
 	case OutputName:
 		return appendJSON(&r.Output, text)
@@ -142,7 +146,7 @@ func appendJSON[T any](list *[]T, text []byte) error {
 // AnswerOf returns an entry's answer as JSON, wherever it is stored. It is empty if the request has none.
 func (r *Record) AnswerOf(ctx context.Context, e *Entry) ([]byte, error) {
 	if e.AnswerFile == nil {
-		return []byte(e.Answer), nil
+		return e.Logged()
 	}
 	var answer bytes.Buffer
 	err := r.Fetch(ctx, e.AnswerFile.SHA256, &answer)

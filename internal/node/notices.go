@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	noticesEvery = 500 * time.Millisecond
+	noticesEvery, mendNoticesEvery = 500 * time.Millisecond, 10 * time.Second
 	// archiveWait is how long a round of notices is waited for.
 	archiveWait = 2 * time.Second
 	// outOfTouchAfter this long without a new epoch, a node looks to the archive for what its peers cannot tell it.
@@ -148,6 +148,7 @@ func (o *Options) board(kept *archive.Archive) *archive.Board {
 
 // follow tries again after any error, which the archiver reports.
 func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func() uint64) {
+	mended := time.Now()
 	for known, moved, read := epoch(), time.Now(), false; ; {
 		done := make(chan struct{})
 		select {
@@ -168,7 +169,9 @@ func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func()
 			}
 		}
 		_ = board.Post(ctx, n.own())
-		close(done)
+		if close(done); time.Since(mended) > mendNoticesEvery {
+			_, mended = board.Mend(ctx), time.Now()
+		}
 	}
 }
 

@@ -41,6 +41,9 @@ func (o *Options) recovery(credentials *pki.Credentials, members *access.Members
 			return historypbconnect.NewRecoveryServiceClient(peers, "https://"+address)
 		},
 	}
+	if hash, err := pki.ParseTokenHash(o.Cluster.OperatorTokenHash); err == nil {
+		r.FirstToken = hash[:]
+	}
 	for _, journal := range o.Cluster.Journals {
 		r.Configured[config.ID(journal.Name)] = journal.API
 	}

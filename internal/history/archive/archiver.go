@@ -62,7 +62,7 @@ type Archiver struct {
 	standing Standing
 	owned    bool
 	// tokenNoted says that the archive has had FirstToken.
-	tokenNoted bool
+	tokenNoted atomic.Bool
 	// originNoted says that Cluster has had the archive's origin.
 	originNoted bool
 	// archived and released count the segments that are known to be in the

@@ -37,43 +37,81 @@ type Board struct {
 	archive *Archive
 	cluster Cluster
 	folder  string
-	// held names the objects that have been written or read, and known is their sum.
-	held  map[string]bool
+	// held has the objects that have been written or read, by name, and known is their sum.
+	held  map[string]proto.Message
 	known Notices
 }
 
-const noticesPrefix = "notices-"
+const (
+	noticesPrefix = "notices-"
+	mendedAtOnce  = 32
+)
 
 // noticeName matches no temporary file.
 var noticeName = regexp.MustCompile(`^(refusals|growth|token)[-_][0-9A-Za-z_-]+$`)
 
 // Board returns a cluster's notices. Scope keeps apart those of clusters that have the same name, as all of earlier releases do.
 func (a *Archive) Board(cluster Cluster, scope string) *Board {
-	return &Board{archive: a, cluster: cluster, folder: fmt.Sprintf("%s%016x/", noticesPrefix, model.Checksum([]byte(scope))), held: map[string]bool{}}
+	return &Board{archive: a, cluster: cluster, folder: fmt.Sprintf("%s%016x/", noticesPrefix, model.Checksum([]byte(scope))), held: map[string]proto.Message{}}
 }
 
-// InheritRevocations copies the notices of revoked tokens from the archive that a cluster is restored from, whose history may lack them.
-// It takes those of every scope, since the old configuration may be lost.
-func (a *Archive) InheritRevocations(ctx context.Context, scope string, from *Archive) error {
-	scopes, err := from.list(ctx, noticesPrefix)
-	for _, old := range scopes {
-		prefix := noticesPrefix + old + "/token-"
-		ids, err := from.list(ctx, prefix)
+// Revocations returns the tokens that the archive has notices of. It takes those of every scope, since the configuration may be lost.
+func (a *Archive) Revocations(ctx context.Context) (tokens []*journalpb.Token, _ error) {
+	scopes, err := a.list(ctx, noticesPrefix)
+	for _, scope := range scopes {
+		prefix := noticesPrefix + scope + "/token-"
+		ids, err := a.list(ctx, prefix)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, id := range ids {
 			token := new(journalpb.Token)
-			if err := from.readMessage(ctx, prefix+id, token); errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
+			if err := a.readMessage(ctx, prefix+id, token); errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
 				slog.Warn("the notice of a revocation cannot be read; check that the restored cluster lists the token as revoked", "token", id)
 			} else if err != nil {
-				return from.unreadable(err)
-			} else if err := a.ensureMessage(ctx, a.Board(nil, scope).folder+"token-"+id, token, new(journalpb.Token)); err != nil {
-				return err
+				return nil, a.unreadable(err)
+			} else {
+				tokens = append(tokens, token)
 			}
 		}
 	}
+	return tokens, err
+}
+
+// InheritRevocations posts those of the archive that a cluster is restored from, whose history may lack them.
+func (a *Archive) InheritRevocations(ctx context.Context, scope string, tokens []*journalpb.Token) (err error) {
+	for i := 0; err == nil && i < len(tokens); i++ {
+		err = a.ensureMessage(ctx, a.Board(nil, scope).folder+"token-"+tokens[i].Id, tokens[i], new(journalpb.Token))
+	}
 	return err
+}
+
+// Mend reads a few of the notices that the archive has had, and writes again those that are lost.
+func (b *Board) Mend(ctx context.Context) error {
+	ctx, looked := store.Steady(ctx), 0
+	for name, notice := range b.held { // Each call draws others.
+		if token, _ := notice.(*journalpb.Token); token != nil && bearer.Lapsed(token, time.Now().UnixNano()) {
+			continue
+		}
+		err := b.archive.readMessage(ctx, b.folder+name, notice.ProtoReflect().New().Interface())
+		if IsLoss(err) {
+			_, err = b.write(ctx, name, notice)
+		}
+		if looked++; err != nil || looked == mendedAtOnce {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Board) write(ctx context.Context, name string, notice proto.Message) (stored proto.Message, _ error) {
+	if standing, err := b.archive.Belongs(ctx, b.cluster); err != nil {
+		return nil, err
+	} else if !standing.Named {
+		return nil, ErrUnclaimed
+	}
+	stored = notice.ProtoReflect().New().Interface()
+	return stored, b.archive.ensureMessage(ctx, b.folder+name, notice, stored)
 }
 
 // Post writes those of the notices that the archive is not known to have, and deletes those of lapsed tokens. With neither, it makes no request.
@@ -92,16 +130,11 @@ func (b *Board) Post(ctx context.Context, own Notices) error {
 		news["token-"+token.Id] = token
 	}
 	for name, notice := range news {
-		if b.held[name] {
+		if b.held[name] != nil {
 			continue
 		}
-		if standing, err := b.archive.Belongs(ctx, b.cluster); err != nil {
-			return err
-		} else if !standing.Named {
-			return ErrUnclaimed
-		}
-		stored := notice.ProtoReflect().New().Interface()
-		if err := b.archive.ensureMessage(ctx, b.folder+name, notice, stored); err != nil {
+		stored, err := b.write(ctx, name, notice)
+		if err != nil {
 			return err
 		}
 		b.take(name, stored)
@@ -155,7 +188,7 @@ func (b *Board) Read(ctx context.Context) (Notices, error) {
 	names, err := b.archive.list(ctx, b.folder)
 	for _, name := range names {
 		kind := noticeName.FindStringSubmatch(name)
-		if kind == nil || b.held[name] || kind[1] == "growth" && (b.cluster.Blank() || !strings.HasPrefix(name, b.growthPrefix())) {
+		if kind == nil || b.held[name] != nil || kind[1] == "growth" && (b.cluster.Blank() || !strings.HasPrefix(name, b.growthPrefix())) {
 			continue
 		}
 		notice := map[string]proto.Message{"refusals": new(journalpb.Topology), "growth": new(journalpb.Growth), "token": new(journalpb.Token)}[kind[1]]
@@ -169,7 +202,7 @@ func (b *Board) Read(ctx context.Context) (Notices, error) {
 }
 
 func (b *Board) take(name string, notice proto.Message) {
-	b.held[name] = true
+	b.held[name] = proto.Clone(notice)
 	switch notice := notice.(type) {
 	case *journalpb.Topology:
 		notice.Lineage = cmp.Or(notice.Lineage, Root)

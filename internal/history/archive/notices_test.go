@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -37,9 +40,34 @@ func TestARestoredArchiveInheritsRevocations(t *testing.T) {
 	defer from.Close()
 	defer own.Close()
 	noError(t, from.Board(old, "old").Post(t.Context(), Notices{Tokens: []*journalpb.Token{{Id: "olga"}}}))
-	noError(t, own.InheritRevocations(t.Context(), "restored", from))
+	revoked, err := from.Revocations(t.Context())
+	noError(t, errors.Join(err, own.InheritRevocations(t.Context(), "restored", revoked)))
 	got, err := own.Board(restored, "restored").Read(t.Context())
 	if noError(t, err); len(got.Tokens) != 1 || got.Tokens[0].Id != "olga" || !got.Tokens[0].Revoked {
 		t.Errorf("the archive has %v", got.Tokens)
+	}
+}
+
+func TestALostNoticeOrFirstTokenIsWrittenAgain(t *testing.T) {
+	ours, folder, ctx := &owner{id: "ours"}, t.TempDir(), t.Context()
+	ours.start(t, folder, model.ControlLane).awaitCompacted(t)
+	kept, err := Open(folder)
+	noError(t, err)
+	defer kept.Close()
+	board, archiver := kept.Board(ours, ""), &Archiver{Archive: kept, FirstToken: []byte("hash")}
+	noError(t, board.Post(ctx, Notices{Tokens: []*journalpb.Token{{Id: "olga"}}}))
+	noError(t, archiver.mendFirstToken(ctx))
+	for _, spoil := range []func(string) error{os.Remove, func(file string) error { return os.WriteFile(file, []byte("damaged"), 0o600) }} {
+		noError(t, errors.Join(spoil(filepath.Join(folder, board.folder, "token-olga")), spoil(filepath.Join(folder, firstTokenPrefix+"1"))))
+		noError(t, errors.Join(board.Mend(ctx), archiver.mendFirstToken(ctx)))
+		revoked, err := kept.Revocations(ctx)
+		if hash, _, unread := kept.FirstToken(ctx); len(revoked) != 1 || string(hash) != "hash" {
+			t.Errorf("the archive has %v and %q: %v, %v", revoked, hash, err, unread)
+		}
+	}
+	for hash, foreign := range map[string]bool{"hash": false, "other": true} {
+		if err := kept.CheckFirstToken(ctx, []byte(hash)); errors.Is(err, errForeign) != foreign {
+			t.Errorf("for the first token %q: %v", hash, err)
+		}
 	}
 }

@@ -51,6 +51,9 @@ func (a *Archiver) takeStock(ctx context.Context) error {
 	// Whatever else keeps a twin from being mended also stops archiving, which reports it.
 	var lost index.Holes
 	err := a.mendTwins(ctx)
+	if err == nil && a.tokenNoted.Load() {
+		err = a.mendFirstToken(ctx)
+	}
 	if !errors.Is(err, ErrHung) {
 		lost, err = a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load(), nil)
 	}

@@ -123,7 +123,10 @@ func (r *Recovery) onlyArchived(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return at.Lineage, kept.Close()
+	if r.Cluster.ID == "" && r.FirstToken != nil {
+		err = kept.CheckFirstToken(ctx, r.FirstToken)
+	}
+	return at.Lineage, errors.Join(err, kept.Close())
 }
 
 // inFolders undoes inArchive. An earlier release's cluster and its drill both have the root of their archives, but differ in their folders.

@@ -41,6 +41,8 @@ type Recovery struct {
 	// Topology is the latest that the node knows, and Configured has the API addresses in its configuration.
 	Topology   *journalpb.Topology
 	Configured map[model.NodeID]string
+	// FirstToken, if set, is the hash of the first operator's token in its configuration.
+	FirstToken []byte
 	// Board returns the cluster's notices in its archive.
 	Board func(*archive.Archive) *archive.Board
 	// Lost are the nodes whose disks the operator has declared gone. The plan waits for every other.

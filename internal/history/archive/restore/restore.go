@@ -145,11 +145,18 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	if wanted.Origin.LostObjects = lacks.Objects; begun != nil {
 		wanted.Origin.LostObjects = begun.Origin.LostObjects
 	}
+	revoked, err := from.Archive().Revocations(ctx)
+	if err == nil && begun == nil {
+		err = from.checkOperators(ctx, append([][]byte{o.FirstToken}, wanted.Origin.FirstTokens...), revoked)
+	}
+	if err != nil {
+		return End{}, err
+	}
 	plan, err := own.BeginRestore(ctx, o.Cluster, wanted)
 	if err != nil {
 		return End{}, err
 	}
-	if err := own.InheritRevocations(ctx, o.noticesScope(), from.Archive()); err != nil {
+	if err := own.InheritRevocations(ctx, o.noticesScope(), revoked); err != nil {
 		return End{}, err
 	}
 	builder := from.rebuilder(plan, o.Node)

@@ -24,7 +24,12 @@ func (f *folder) Location() string { return f.path }
 func (f *folder) Close() error     { return nil }
 
 func (f *folder) Make(ctx context.Context) error {
-	return f.watchdog.try(ctx, func() error { return disk.MakeDir(f.path) })
+	return f.watchdog.try(ctx, func() error {
+		if err := checkMounted(f.path, plannedMounts, presentMounts); err != nil {
+			return err
+		}
+		return disk.MakeDir(f.path)
+	})
 }
 
 func (f *folder) read(ctx context.Context, key string, use func(*os.File) error) error {

@@ -23,6 +23,8 @@ const (
 	lateBeats, silentBeats = 8, 80
 	// lingerBeats is how long a caller whose context has ended waits for a folder that answers.
 	lingerBeats = 40
+	// rarestBeats make a quarter of an hour.
+	rarestBeats = 3600
 	endless     = math.MaxInt
 )
 
@@ -48,20 +50,29 @@ func (w *watchdog) waited(probe bool) int {
 	defer w.mu.Unlock()
 	if probe && !w.probing {
 		w.probing = true
-		go w.probe()
+		go w.probe(touch)
 	}
 	return w.beats
 }
 
-func (w *watchdog) probe() {
+// touch returns once the folder has answered. An error is an answer too. A client may have the file in its cache, but not the free space.
+func touch(folder string) {
+	_ = syscall.Statfs(folder, new(syscall.Statfs_t))
+	_, _ = os.ReadFile(filepath.Join(folder, ProbedKey))
+}
+
+func (w *watchdog) probe(touch func(folder string)) {
 	answered := make(chan struct{})
-	go func() {
-		defer close(answered)
-		// An error is an answer too. A client may have the file in its cache, but not the free space.
-		_ = syscall.Statfs(w.folder, new(syscall.Statfs_t))
-		_, _ = os.ReadFile(filepath.Join(w.folder, ProbedKey))
-	}()
-	for probing, beats := true, 1; probing; beats++ {
+	answer := sync.OnceFunc(func() { close(answered) })
+	for probing, beats, next := true, 1, 1; probing; beats++ {
+		// A new mount may hide one that never answers. Each try that hangs holds a thread, so they get ever rarer.
+		if beats == next {
+			next += min(max(beats, silentBeats), rarestBeats)
+			go func() {
+				touch(w.folder)
+				answer()
+			}()
+		}
 		select {
 		case <-answered:
 			probing, beats = false, 0

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,4 +45,21 @@ func noError(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAFolderAnswersAgainThoughItsFirstProbeNeverReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, remounted := &watchdog{probing: true}, time.Now().Add(30*time.Second)
+		go w.probe(func(string) {
+			if time.Now().Before(remounted) {
+				<-t.Context().Done()
+			}
+		})
+		for _, want := range []error{ErrHung, nil} {
+			time.Sleep(25 * time.Second)
+			if err := w.try(t.Context(), func() error { return nil }); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	})
 }

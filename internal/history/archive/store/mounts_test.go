@@ -1,0 +1,26 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestNoArchiveBeginsBeneathAMountThatIsListedAndMissing(t *testing.T) {
+	dir := resolved(t.TempDir())
+	planned, present := filepath.Join(dir, "planned"), filepath.Join(dir, "present")
+	write := func(name, text string) {
+		noError(t, os.WriteFile(name, []byte(strings.ReplaceAll(text, "DIR", dir)), 0o600))
+	}
+	write(planned, "/dev/a / ext4\nnas:/a DIR/my\\040nas/ nfs\n# nas:/b DIR/old nfs\nnas:/c DIR/up nfs\n/dev/b none swap\n")
+	write(present, "overlay / overlay\nnas:/c DIR/up nfs\n")
+	noError(t, os.MkdirAll(filepath.Join(dir, "my nas", "begun"), 0o700))
+	noError(t, os.Symlink("my nas", filepath.Join(dir, "link")))
+	write(filepath.Join(dir, "my nas", "begun", ProbedKey), "")
+	for folder, refused := range map[string]bool{"my nas": true, "my nas/a/b": true, "link/a": true, "my nas/begun": false, "my nas2": false, "old": false, "up/a": false} {
+		if err := checkMounted(filepath.Join(dir, folder), planned, present); (err != nil) != refused {
+			t.Errorf("%s: %v", folder, err)
+		}
+	}
+}

@@ -30,6 +30,7 @@ from, and *early trials* are the measurements behind it.
 | [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
 | [recruiting-witnesses](recruiting-witnesses.md) | Choosing witnesses among the workers that run |
+| [invariants](invariants.md) | What a replica must keep where it goes beyond Raft, and how the simulator checks that |
 | [census](census.md) | Which reports a starting replica may count together, and the model of its guard |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
 | [repair](repair.md) | Replacing a silent journal node, leases to stop, and the model of replacements |
@@ -197,6 +198,8 @@ from, and *early trials* are the measurements behind it.
 | [promise-check](promise-check.md) | Every run of the outside checker and the directed cases against the fixes, the failed ones too |
 | [soak](soak.md) | Half an hour of lost machines and zones without an operator, and the checks that it fails |
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
+| [testers-finds](testers-finds.md) | How many bugs each part gave after the fourth release, and how many of them a fix had caused |
+| [promise-check-7](promise-check-7.md) | The last outside check of the fourth release |
 | [review](review.md) | What a close reading found that no seed could |
 
 [bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues), and [workarounds](workarounds.md) what helps.

@@ -6,6 +6,6 @@
 
 **Cause.** Only tokens and freed names were refused in the grace.
 
-**Fix.** Those three are refused too. Taking a share back is not.
+**Fix.** Those three are refused too. An independent tester (a model) showed that the first fix missed `submit --share` and `shares set`. Taking a share back is not.
 
 **Test.** `TestNothingThatOutlastsTheGraceIsMadeInIt`.

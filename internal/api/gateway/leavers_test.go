@@ -72,6 +72,8 @@ func TestNothingThatOutlastsTheGraceIsMadeInIt(t *testing.T) {
 	refused(t, connect.CodePermissionDenied, olga, client.API.Submit, everySecond())
 	refused(t, connect.CodePermissionDenied, olga, client.API.Share, &reprisev1.ShareRequest{Job: job, With: []string{"eve"}})
 	refused(t, connect.CodePermissionDenied, olga, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "chemistry", Members: []string{"eve"}}})
+	refused(t, connect.CodePermissionDenied, olga, client.API.Submit, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{ReadableBy: []string{"eve"}}})
+	refused(t, connect.CodePermissionDenied, olga, client.API.SetShare, &reprisev1.SetShareRequest{Name: "eve", Share: new(1000.0)})
 	must(olga.Amend(ctx, &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"eve"}}))
 }
 

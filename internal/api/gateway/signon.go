@@ -141,8 +141,8 @@ func (l logins) checkSubmission(ctx context.Context, spec *reprisev1.JobSpec) er
 			return refuse(connect.CodePermissionDenied, "%s is no member of project %s by its quota or by a valid login; run `reprise login`, or ask an operator", caller.User, spec.Project)
 		}
 	}
-	if spec.Schedule != nil {
-		return l.refuseInGrace(ctx, "make schedules")
+	if spec.Schedule != nil || len(spec.SharedWith)+len(spec.ReadableBy) > 0 {
+		return l.refuseInGrace(ctx, "make schedules or shared jobs")
 	}
 	return nil
 }

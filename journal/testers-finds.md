@@ -1,0 +1,22 @@
+# What independent testers found after the fourth release
+
+Each tester is a model that wrote none of the code. It had one part, and showed each bug on the unchanged programs, with a control. *From a fix* counts the bugs that a fix since 6b0dee3a had caused.
+
+| Part | At | Losses | Wrong answers | Security | Stalls and lesser | From a fix |
+|---|---|---|---|---|---|---|
+| Studies, searches and the page | 4ad47d5b | 0 | 4 | 0 | 2 | 4 |
+| Clients and connectors | 4ad47d5b | 0 | 6 | 0 | 2 | 1 |
+| Upgrades and the operator's tools | 4ad47d5b | 2 | 3 | 0 | 4 | 4 |
+| Execution and replay, with the clients' record | 4ad47d5b | 0 | 4 | 0 | 1 | 1 |
+| Fixes to the history | daf3f87f | 1 | 0 | 1 | 2 | 3 |
+| Fixes to clients and access | fef06c62 | 1 | 2 | 1 | 1 | 3 |
+
+At ec4ad61c, scripts gave 13 bugs, of which 12 were from a fix, and access gave 7, of which 6 were. Those reports were lost, so it is not known that all of the scripts' are fixed.
+
+## Fresh seeds
+
+| At | Seeds | Broke a promise |
+|---|---|---|
+| 4ad47d5b | 3,000 | 0 |
+| daf3f87f | 3,000 | 60, all of delivery, by a fix that c419f169 replaced |
+| c3d11948 | 4,000 | 0 |

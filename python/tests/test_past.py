@@ -60,8 +60,8 @@ def test_a_changed_program_on_the_cluster_and_offline(cluster, client, vqe, tmp_
     assert printed["result"]["doubled"] == 2 * vqe.result()["energy"]
 
 
-def test_another_researcher_gets_nothing(cluster, vqe):
-    with reprise.connect(cluster.config, user="stranger") as stranger:
+def test_another_researcher_gets_nothing(cluster, vqe, user):
+    with reprise.connect(cluster.config, user=f"not-{user}") as stranger:
         assert not list(stranger.jobs())
         job = reprise.Job(stranger._transport, vqe.status())
         for ask in (lambda: list(job.commands()), lambda: job.rerun(VQE), lambda: job.continue_with(VQE)):

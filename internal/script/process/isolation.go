@@ -162,7 +162,8 @@ folders = [os.path.dirname(sys.executable)] + paths
 for prefix in (sys.prefix, sys.base_prefix):
     # Any prefix but conda's may also be a project's folder, or a home folder.
     parts = [os.path.join(prefix, each) for each in ("bin", "lib", "lib64", "libexec", "include", "share", "pyvenv.cfg")]
-    folders += [prefix] if os.path.isdir(os.path.join(prefix, "conda-meta")) else [p for p in parts if not p.endswith(".local/share")]
+    # Conda builds the real path into its libraries, and Python may have been started through a link.
+    folders += [prefix, os.path.realpath(prefix)] if os.path.isdir(os.path.join(prefix, "conda-meta")) else [p for p in parts if not p.endswith(".local/share")]
 print(json.dumps(dict(kind=kind, folders=sorted(set(folders)), executable=sys.executable)))
 `
 

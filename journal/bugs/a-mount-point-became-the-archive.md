@@ -9,6 +9,6 @@
 **Fix.** The [founding](../founding.md) has the first node name the archive, and begins no lane until every other has seen that name.
 A location that is set later is also named by one node, which writes no history there until a second has seen the name.
 
-**Tests.** `TestAFoundingWaitsUntilEveryNodeSeesTheArchive`, `TestANewArchiveGetsNoHistoryBeneathAMount`.
+**Tests.** `TestAFoundingWaitsUntilEveryNodeSeesTheArchive`, `TestANewArchiveGetsNoHistoryBeneathAMount`, `TestNoArchiveBeginsBeneathAMountThatIsListedAndMissing`.
 
-**Limit.** Nodes on one machine share its mounts, so they cannot check each other. A name that was written beneath a mount stays there, and would mislead that node if the mount went away again, so the operator must delete it.
+**Limit.** Nodes on one machine share its mounts, so they cannot check each other. They only refuse a folder beneath a mount that `/etc/fstab` lists and that is missing, unless a deeper mount holds it. A name that was written beneath a mount stays there, and would mislead that node if the mount went away again, so the operator must delete it.

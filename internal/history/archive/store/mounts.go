@@ -23,12 +23,15 @@ func checkMounted(folder, planned, present string) error {
 		// Links are followed only where nothing is mounted, since another mount may hang.
 		if slices.Contains(mounted, point) {
 			continue
-		} else if point = resolved(point); strings.HasPrefix(folder+"/", point+"/") && !slices.Contains(mounted, point) {
+		} else if point = resolved(point); within(folder, point) &&
+			!slices.ContainsFunc(mounted, func(other string) bool { return within(folder, other) && within(other, point) }) {
 			return fmt.Errorf("%s lies under %s, which %s lists, and which is not mounted; mount it, or remove that line", folder, point, planned)
 		}
 	}
 	return nil
 }
+
+func within(path, folder string) bool { return strings.HasPrefix(path+"/", folder+"/") }
 
 func mountPoints(table string) (points []string) {
 	text, _ := os.ReadFile(table)

@@ -14,11 +14,11 @@ func TestNoArchiveBeginsBeneathAMountThatIsListedAndMissing(t *testing.T) {
 		noError(t, os.WriteFile(name, []byte(strings.ReplaceAll(text, "DIR", dir)), 0o600))
 	}
 	write(planned, "/dev/a / ext4\nnas:/a DIR/my\\040nas/ nfs\n# nas:/b DIR/old nfs\nnas:/c DIR/up nfs\n/dev/b none swap\n")
-	write(present, "overlay / overlay\nnas:/c DIR/up nfs\n")
+	write(present, "overlay / overlay\nnas:/c DIR/up nfs\nnas:/d DIR/my\\040nas/own nfs\n")
 	noError(t, os.MkdirAll(filepath.Join(dir, "my nas", "begun"), 0o700))
 	noError(t, os.Symlink("my nas", filepath.Join(dir, "link")))
 	write(filepath.Join(dir, "my nas", "begun", ProbedKey), "")
-	for folder, refused := range map[string]bool{"my nas": true, "my nas/a/b": true, "link/a": true, "my nas/begun": false, "my nas2": false, "old": false, "up/a": false} {
+	for folder, refused := range map[string]bool{"my nas": true, "my nas/a/b": true, "link/a": true, "my nas/begun": false, "my nas/own/a": false, "my nas2": false, "old": false, "up/a": false} {
 		if err := checkMounted(filepath.Join(dir, folder), planned, present); (err != nil) != refused {
 			t.Errorf("%s: %v", folder, err)
 		}

@@ -164,8 +164,26 @@ func (g *Gateway) RepeatMove(ctx context.Context) error {
 	if own.GetEpoch() == 0 || g.needHorizonRules() != nil {
 		return err
 	}
+	// The holds that the move respected may have been given up too, and cannot follow it.
+	for _, kept := range own.Jobs {
+		if len(kept.Cells) == 0 || kept.EndEpoch == 0 || kept.EndEpoch > own.Epoch {
+			continue
+		} else if err := g.repeatHold(ctx, kept.Id, own.Epoch); err != nil && !errors.Is(err, history.ErrDamaged) {
+			return err
+		}
+	}
 	to := &journalpb.HorizonMove{Epoch: own.Epoch, Time: own.Time, Hash: own.Hash}
 	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}})
+}
+
+// repeatHold holds a job that would expire by an epoch. It leaves out members, as a record lists each that it keeps.
+func (g *Gateway) repeatHold(ctx context.Context, id, epoch uint64) error {
+	answer, err := g.collector.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}, model.Epoch(g.uplink.Jobs.Epoch()))
+	if err != nil || len(answer.Jobs) == 0 || !grid.Expired(answer.Jobs[0], epoch) {
+		return err
+	}
+	hold := grid.AmendmentOf(answer.Jobs[0], &reprisev1.AmendJobRequest{Hold: new(true)})
+	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: hold}})
 }
 
 // NoteCollected journals that all has been deleted that had expired by a change of the horizon.
@@ -209,7 +227,9 @@ func (g *Gateway) mustBeKept(ctx context.Context, job *reprisev1.Job) error {
 		return expired
 	}
 	lenders, err := horizon.Lenders(func(query *journalpb.Query) (*journalpb.Answer, error) {
-		query.Viewer = access.CallerOf(ctx).Viewer()
+		if query.GetJob() != job.Id { // which the caller may read
+			query.Viewer = access.CallerOf(ctx).Viewer()
+		}
 		return g.catalogFor(ctx, query, g.uplink.Jobs.Epoch())
 	})
 	if err != nil || lenders[job.Id] {

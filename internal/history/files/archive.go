@@ -169,6 +169,7 @@ func (s *Store) release(ctx context.Context) error {
 			continue
 		}
 		if awaited[c.Job] = awaited[c.Job] || s.isAwaited(ctx, c.FileClaim, keep); awaited[c.Job] {
+			c.overstays.Store(true)
 			c.awaitedUntil = time.Now().Add(min(keep, awaitedFor))
 		} else if err := s.releaseClaim(ctx, c, keep); err != nil {
 			return err

@@ -60,6 +60,8 @@ type claim struct {
 	since time.Time
 	// keptUntil, once known, is when the archive has had it for long enough, and awaitedUntil when its job is next asked about. Only release uses them.
 	keptUntil, awaitedUntil time.Time
+	// overstays says that it has stayed beyond its time, for its job's sake.
+	overstays atomic.Bool
 	// askedAt is the time of its latest retry, which may be the first that was acknowledged.
 	askedAt atomic.Int64
 	// seenAt has, for each other node, the run in which it had the claim whole. It needs the spreader's lock.
@@ -212,9 +214,25 @@ func (s *shelf) used(researcher string) int64 {
 	return s.bytes[ownerOf(researcher)]
 }
 
+// overstaying returns how many of a researcher's bytes do not count, since they leave once their owner needs the room.
+func (s *shelf) overstaying(researcher string) (bytes int64) {
+	seen := map[piece]bool{}
+	for _, c := range s.all() {
+		if c.Owner != researcher || !c.overstays.Load() {
+			continue
+		}
+		for p := range piecesOf(c.Files...) {
+			if !seen[p] {
+				seen[p], bytes = true, bytes+cost(p.size)
+			}
+		}
+	}
+	return min(bytes, s.quota/2)
+}
+
 // admit refuses more bytes than a researcher may send.
 func (s *shelf) admit(researcher string, bytes int64) error {
-	if has := s.used(researcher); has+bytes > s.quota {
+	if has := s.used(researcher); has+bytes > s.quota && has+bytes-s.overstaying(researcher) > s.quota {
 		return refuse(connect.CodeResourceExhausted, "%s has %d MiB of files on the journal nodes, and %d MiB more would pass the limit of %d MiB; "+
 			"files stop counting once only the archive has them, and an operator can raise files_mib", researcher, has>>20, (bytes+1<<20-1)>>20, s.quota>>20)
 	}

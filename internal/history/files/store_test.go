@@ -357,6 +357,10 @@ func TestAnOldFileStaysWhileARunnerMayNeedItAndItsOwnerHasRoom(t *testing.T) {
 		c.must(n.release(t.Context()))
 		if stays := len(n.shelf.all()) > 0; stays != trial.stays {
 			t.Errorf("%+v: the file stays: %t", trial, stays)
+		} else if err := n.admit(alice.Owner, trial.quota-blockBytes-1, 0); err != nil {
+			t.Errorf("%+v: it still counts: %v", trial, err)
+		} else if n.admit(alice.Owner, trial.quota+1, 0) == nil {
+			t.Errorf("%+v: more than the quota is admitted", trial)
 		}
 	}
 }

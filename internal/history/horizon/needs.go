@@ -2,6 +2,7 @@ package horizon
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/tidwall/gjson"
 
@@ -9,20 +10,24 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
 // Expired reports whether a job has expired by the journal's horizon or by a record, which may be nil.
 // The record says more after a rewind, which gives up moves and the ends of holds, but brings back nothing that was deleted.
 func Expired(job *reprisev1.Job, journaled uint64, record *historypb.Horizon) bool {
-	return grid.Expired(job, max(journaled, record.GetEpoch())) || deleted(job, record)
+	if len(archive.KeptJob(record, job.Id).GetCells()) == 0 {
+		journaled = max(journaled, record.GetEpoch())
+	}
+	return grid.Expired(job, journaled) || deleted(job, record)
 }
 
 func deleted(job *reprisev1.Job, record *historypb.Horizon) bool {
 	return job.EndEpoch != 0 && job.EndEpoch <= record.GetEpoch() && archive.KeptJob(record, job.Id) == nil
 }
 
-// Lenders returns the jobs that a catalog's live scripts continue. Each start of such a script reads its lender's log and files, so they stay though it has expired.
+// Lenders returns the jobs that a catalog's live scripts continue, and may read. Each start of such a script reads its lender's log and files, so they stay though it has expired.
 func Lenders(ask func(*journalpb.Query) (*journalpb.Answer, error)) (map[uint64]bool, error) {
 	lenders := map[uint64]bool{}
 	var failure error
@@ -34,8 +39,17 @@ func Lenders(ask func(*journalpb.Query) (*journalpb.Answer, error)) (map[uint64]
 			jobs = answer.GetJobs()
 		}
 		for _, job := range jobs {
-			if id := gjson.Get(job.Spec.GetArgsJson(), "script.continues").Uint(); id != 0 {
-				lenders[id] = true
+			script := gjson.Get(job.Spec.GetArgsJson(), "script")
+			if id := script.Get("continues").Uint(); id != 0 && script.Get("main").Exists() && !lenders[id] {
+				answer, err := ask(&journalpb.Query{Kind: &journalpb.Query_Job{Job: id}})
+				if !errors.Is(err, history.ErrDamaged) {
+					failure = err
+				}
+				for _, lender := range answer.GetJobs() {
+					if job.SubmittedBy.GetOperator() || grid.Visible(lender, job.Owner, job.Spec.Project) {
+						lenders[lender.Id] = true
+					}
+				}
 			}
 		}
 		return failure == nil

@@ -3,6 +3,7 @@ package horizon_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,8 +13,11 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -44,11 +48,35 @@ func TestAnExpiredScriptIsKeptWhileALiveOneContinuesIt(t *testing.T) {
 	c.awaitNone(pieceNamed("data"), "extracts/*")
 }
 
+func TestOnlyAScriptWhoseOwnerMayReadAJobKeepsIt(t *testing.T) {
+	jobs := map[uint64]*reprisev1.Job{}
+	for id, readers := range map[uint64][]string{1: nil, 2: {"bob"}, 3: {grid.ProjectPrefix + "chem"}, 4: {"bob"}} {
+		request, err := record.Submission(record.Manifest{Format: record.Version, Main: "main.py", Continues: id}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Spec.Project = "chem"
+		jobs[id], jobs[10+id] = &reprisev1.Job{Id: id, Owner: "alice", Spec: &reprisev1.JobSpec{ReadableBy: readers}}, &reprisev1.Job{Id: 10 + id, Owner: "bob", Spec: request.Spec}
+	}
+	jobs[14].Spec.ArgsJson = `{"script":{"continues":4}}`
+	lenders, err := horizon.Lenders(func(query *journalpb.Query) (*journalpb.Answer, error) {
+		if query.GetJobs() != nil {
+			return &journalpb.Answer{Jobs: []*reprisev1.Job{jobs[14], jobs[13], jobs[12], jobs[11]}[:4*(1-min(query.GetJobs().Before, 1))]}, nil
+		}
+		return &journalpb.Answer{Jobs: []*reprisev1.Job{jobs[query.GetJob()]}}, nil
+	})
+	if err != nil || !maps.Equal(lenders, map[uint64]bool{2: true, 3: true}) {
+		t.Errorf("got %v, %v", lenders, err)
+	}
+}
+
 func TestARewindBringsBackNoJobWithoutItsHistory(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.Start(c.Nodes()...)
 	plain, held := c.Wait(c.tick(1, 1)), c.Wait(c.Submit(ticker, &reprisev1.JobSpec{Hold: true, ArgsJson: `{"ticks": 1}`}))
+	heldLater := c.Wait(c.tick(1, 1))
+	wantWhole := c.remember(heldLater.Id)
 	c.archived()
 	horizon, journals, copies := c.archived(), c.nodes(model.Journal), t.TempDir()
 	c.archived()
@@ -58,6 +86,8 @@ func TestARewindBringsBackNoJobWithoutItsHistory(t *testing.T) {
 	}
 	c.Start(c.Nodes()...)
 	_, err := c.Client.Unhold(t.Context(), held.Id)
+	c.must(err)
+	_, err = c.Client.Hold(t.Context(), heldLater.Id)
 	c.must(err)
 	c.moveTo(horizon)
 	c.wipe(c.Nodes()...)
@@ -74,6 +104,7 @@ func TestARewindBringsBackNoJobWithoutItsHistory(t *testing.T) {
 	c.awaitCollected(uint64(horizon))
 	c.wantExpired(plain.Id)
 	c.wantExpired(held.Id)
+	wantWhole(c)
 }
 
 func TestAFileThatALogNamesReadsAsLostAndNotAsUnknown(t *testing.T) {

@@ -56,7 +56,7 @@ whose version leaps at an accepted loss. They only ever refuse, so a missing or 
 ## What is left
 
 - An old image serves until something newer reaches it, if it has no archive. [That cannot be closed.](bugs/an-old-founder-forked-its-cluster.md) Nor can it check word that was signed under a later authority than it has.
-- A recovery with no log left cannot tell the archives of two clusters of earlier releases apart.
+- A recovery with no log left cannot tell the archives of two clusters of earlier releases apart, unless they [record different first tokens](bugs/a-recovery-took-another-old-clusters-archive.md).
 
 ## Where identity is kept and checked
 

@@ -14,9 +14,9 @@ A plain time limit on calls was not used: a slow but sound store may need minute
 
 **Cost.** A goroutine for each call, and one more copy of each uploaded frame. A folder's requests are now held to the limits of a bucket's (a minute, or 15 for a segment) plus 10 s.
 
-**Limits.** The first read of a hung folder fails after 20 s, where a silent bucket takes 5 s. A node whose probe never returns, as when a new mount hides one that still hangs, must be restarted. It was tried on FUSE and on a FIFO, not on NFS.
+**Limits.** The first read of a hung folder fails after 20 s, where a silent bucket takes 5 s. A probe that never returns, as when a new mount hides one that still hangs, is repeated ever more rarely, down to every 15 minutes, and each holds a thread. It was tried on FUSE and on a FIFO, not on NFS.
 
-**Tests.** `TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode`, `TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs`, `TestAFolderThatHangsIsDownAndNotEmpty`, `TestALongCallToAFolderThatAnswersSucceeds`.
+**Tests.** `TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode`, `TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs`, `TestAFolderThatHangsIsDownAndNotEmpty`, `TestALongCallToAFolderThatAnswersSucceeds`, `TestAFolderAnswersAgainThoughItsFirstProbeNeverReturns`.
 
 **A regression, since fixed.** A server that takes one request at a time looks silent while it syncs, since the probe waits behind that call. At 25 s for each segment, the lane was never archived.
 Now only reads, and writes that have not begun, fail at 20 s. A write that has begun goes on to its request's limit, and the patrol reports the silence meanwhile.

@@ -6,6 +6,6 @@
 
 **Cause.** A sender began a new session whenever a refused message had had a number.
 
-**Fix.** It does so only if an attempt's fate is unknown.
+**Fix.** It does so only if an attempt [may have been saved](a-send-took-the-number-of-a-saved-one.md).
 
 **Test.** `test_a_plain_refusal_leaves_a_sender_its_address`.

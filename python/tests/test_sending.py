@@ -20,8 +20,8 @@ FATES = ("saved", "lost", "unanswered", "down", "interrupted", "internal", *REFU
 class Lane(Transport):
     """Takes each number once, and meets each attempt with the next fate."""
 
-    def __init__(self, fates):
-        self.fates, self.numbered, self.saved = iter(fates), {}, []
+    def __init__(self, fates, saves_first=False):
+        self.fates, self.numbered, self.saved, self.saves_first = iter(fates), {}, [], saves_first
         self.recovery = self.preferred = 0
         self.endpoints, self.retry_for_s, self.reached = ("node",) * 9, 60, True
 
@@ -35,7 +35,7 @@ class Lane(Transport):
     def _post(self, _method, _headers, body, *_):
         request, fate = json.loads(body), next(self.fates, "saved")
         stream = self.numbered.setdefault(request["session"], [])
-        for message in request["messages"] if fate not in ("down", *REFUSALS, *HOPELESS) else ():
+        for message in request["messages"] if self.saves_first or fate not in ("down", *REFUSALS, *HOPELESS) else ():
             value = tuple(json.loads(message["payload"]["json"]))
             if message["seq"] == len(stream) + 1:
                 stream.append(value)
@@ -69,7 +69,16 @@ def test_every_send_but_a_refused_one_is_saved_whole_once_and_in_order(monkeypat
         assert lane.saved == owed, fates
 
 
-@pytest.mark.parametrize("refusal", [*REFUSALS, *HOPELESS])
+@pytest.mark.parametrize("refusal", ["not_found", "unauthenticated"])
+def test_a_send_that_was_saved_and_then_refused_keeps_its_number(refusal):
+    sender = Sender(lane := Lane(["saved", refusal], saves_first=True), 1)
+    for n in range(3):
+        with pytest.raises(reprise.ApiError) if n == 1 else nullcontext():
+            sender.send([[n]], 0, 0, 0, want_reply=False)
+    assert lane.saved == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("refusal", ["permission_denied", *HOPELESS])
 def test_a_plain_refusal_leaves_a_sender_its_address(refusal):
     sender = Sender(lane := Lane(["saved", refusal]), 1)
     for n in range(3):

@@ -70,8 +70,28 @@ func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
 	_ = connect.NewErrorWriter().Write(w, r, err) // It fails only if the caller has gone.
 }
 
+// offeredError is the failure of a request whose messages may have been saved.
+type offeredError struct{ error }
+
+func (e offeredError) Unwrap() error { return e.error }
+
+func afterOffer(err error) error {
+	if err == nil {
+		return nil
+	}
+	return offeredError{err}
+}
+
 // public gives an error the code that tells a client whether to retry.
 func public(ctx context.Context, err error) error {
+	if offered, is := errors.AsType[offeredError](err); is {
+		err = public(ctx, offered.error)
+		// A caller who has just lost its rights would take these for a sure refusal.
+		if code := connect.CodeOf(err); ctx.Err() != nil && (code == connect.CodeUnauthenticated || code == connect.CodeNotFound) {
+			return refuse(connect.CodeUnavailable, "the request was cut off, and its messages may be saved: %w", context.Cause(ctx))
+		}
+		return err
+	}
 	_, coded := errors.AsType[*connect.Error](err)
 	_, noRoom := errors.AsType[producer.NoRoomError](err)
 	switch {

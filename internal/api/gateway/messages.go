@@ -92,13 +92,14 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 		g.heard.note(source, id, 0) // A reply can come before the lane has said that the message is saved.
 	}
 	if len(questions) > 0 {
-		return respond(g.saveAndAnswer(ctx, req, jobs, inputs, questions))
+		answered, err := g.saveAndAnswer(ctx, req, jobs, inputs, questions)
+		return respond(answered, afterOffer(err))
 	} else if req.WaitMs > 0 {
 		return nil, invalid("wait_ms is set, but no message has want_reply")
 	}
 	left := &leftovers{partly: req.Partly}
 	saved, err := g.saveBut(ctx, inputs, left)
-	return respond(left.response(saved), err)
+	return respond(left.response(saved), afterOffer(err))
 }
 
 // pack turns the messages to those jobs into inputs.

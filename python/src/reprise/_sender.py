@@ -21,6 +21,8 @@ _REQUEST_BYTES = 1 << 20
 _MESSAGE_OVERHEAD_BYTES = 128
 # Every attempt of a request gets these refusals, if one does.
 _HOPELESS = frozenset({"invalid_argument", "resource_exhausted"})
+# A node gives these only before it has tried to save a request. An older one gives others afterwards too.
+_BEFORE_SAVING = _HOPELESS | {"permission_denied"}
 # These do not say whether the request was saved.
 _UNDECIDED = frozenset({"internal", "unknown"})
 # A job takes a message this short and shallow, unless its mailbox is all but full.
@@ -162,7 +164,8 @@ class Sender(PerProcess):
     def _withdraw(self, part: int, send: object, refusal: ApiError) -> None:
         owed = self._owed[part]
         # A lane lets no number be skipped. Programs know a client by its session, so that stays if it can.
-        if _in_doubt([piece for piece in owed if piece.send is send], refusal):
+        tried = [piece for piece in owed if piece.send is send and piece.calls]
+        if tried and (refusal.code not in _BEFORE_SAVING or _in_doubt(tried, refusal)):
             self.session = secrets.token_hex(16)
         owed[:] = [piece for piece in owed if piece.send is not send]
 

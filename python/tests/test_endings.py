@@ -170,6 +170,29 @@ def test_a_qiskit_job_that_got_no_time_is_an_error(client):
     assert (job.status(), status.state) == (JobStatus.ERROR, "failed") and "limit" in status.error
 
 
+def test_a_generator_that_is_left_early_does_not_fail_its_session(client):
+    def samples():
+        try:
+            yield
+        finally:
+            session.close()
+
+    session, generator = client.session(), samples()
+    next(generator)
+    generator.close()
+    assert session.job.wait(60).state == "succeeded"
+
+
+def test_an_exception_that_is_older_than_a_session_does_not_fail_it(client):
+    with pytest.raises(ZeroDivisionError):
+        try:
+            raise ZeroDivisionError
+        finally:
+            with client.session() as session:
+                pass
+    assert session.job.wait(60).state == "succeeded"
+
+
 def test_a_close_in_a_finally_does_not_hide_an_exception(client):
     failing, recovering = client.session(), client.session()
     with pytest.raises(ZeroDivisionError):

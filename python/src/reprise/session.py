@@ -4,6 +4,7 @@ import json
 import os
 import re
 import secrets
+import sys
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
@@ -207,6 +208,8 @@ class Session(Portable):
         recovery = job._line.recovery if recovery is None else recovery
         self._channel = Channel(transport, job.id, 0, job._status_by, recovery, only_own=only_own, may_rest=True)
         self._closed = False
+        self._older_error = sys.exception()
+        """One that was under way when it began is not its failure."""
         self._entered_in = os.getpid()
         self.job = job
         self.id = job.id
@@ -425,7 +428,8 @@ class Session(Portable):
         In a ``finally`` that an exception has led to, it also logs that, and the session then fails.
         """
         if not self._closed:
-            if (error := passing_through_finally()) and not is_clean_exit(error):
+            error = passing_through_finally()
+            if error and error is not self._older_error and not (is_clean_exit(error) or type(error) is GeneratorExit):
                 self._tell({"raised": error_text(error)})
             self._cancel_partial()
             self._tell({"close": True})
@@ -446,7 +450,7 @@ class Session(Portable):
         return self
 
     def _mark_closed(self) -> None:
-        self._closed = True
+        self._closed, self._older_error = True, None
         for key in self._keys:
             left_open.sessions.pop((self._channel.recovery, self.id, key), None)
 

@@ -5,7 +5,7 @@ import random
 
 import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
-from qiskit.circuit import Parameter
+from qiskit.circuit import Gate, Parameter
 from qiskit.circuit.classical import expr
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.primitives import StatevectorEstimator
@@ -130,3 +130,16 @@ def test_a_controlled_gate_is_not_taken_for_the_standard_gate_of_its_name(client
     (exact,) = StatevectorEstimator().run([(circuit("plain"), ["ZII", "IZI"])]).result()
     (twirled,) = estimator.run([(circuit("x"), ["ZII", "IZI"])]).result(60)
     assert twirled.data.evs == pytest.approx(exact.data.evs, abs=0.1)
+
+
+def test_a_controlled_subclass_is_not_taken_for_the_standard_gate_of_its_name(client, noiseless):
+    class Flip(Gate):
+        def _define(self):
+            self.definition = QuantumCircuit(1)
+            self.definition.x(0)
+
+    circuit = QuantumCircuit(2)
+    circuit.x(0)
+    circuit.append(Flip("z", 1, []).control(annotated=False), [0, 1])
+    circuit.measure_all()
+    assert get_backend(client=client).run(circuit, shots=10).result().get_counts() == {"11": 10}

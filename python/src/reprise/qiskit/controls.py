@@ -24,7 +24,7 @@ def _renamed(gate: Gate) -> Gate:
         if base is gate.base_gate:
             return gate
         return base.control(gate.num_ctrl_qubits, ctrl_state=gate.ctrl_state, annotated=False)
-    if type(gate) is not Gate or gate.definition is None:
+    if not _is_custom(gate) or gate.definition is None:
         return gate
     own = {n: each.operation for n, each in enumerate(gate.definition.data) if not each.is_standard_gate()}
     changed = {n: renamed for n, part in own.items() if (renamed := _renamed(part)) is not part}
@@ -37,3 +37,8 @@ def _renamed(gate: Gate) -> Gate:
     for n, part in changed.items():
         renamed.definition.data[n] = gate.definition.data[n].replace(operation=part, params=part.params)
     return renamed
+
+
+def _is_custom(gate: Gate) -> bool:
+    """Says whether it is a plain gate, or of a class that is based on nothing more in Qiskit than that."""
+    return next((each for each in type(gate).__mro__ if each.__module__.startswith("qiskit.")), None) is Gate

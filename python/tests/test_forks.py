@@ -15,6 +15,8 @@ from programs import BELL, ECHO
 from qiskit import QuantumCircuit
 
 import reprise
+from reprise._credentials import NO_TOKEN, Withheld
+from reprise.config import Config
 from reprise.qiskit import Sampler, get_backend
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
@@ -150,6 +152,20 @@ def test_a_pickle_holds_no_token_and_works_only_with_its_own_configuration(clust
     file.unlink()
     assert read_with(cluster.config_path) == b"succeeded\n"
     assert b"holds no token" in read_with(other)
+
+
+@pytest.mark.parametrize(
+    ("now", "taken"),
+    [({}, True), ({"user": "olga"}, False), ({"renewal": ""}, False), ({"user": None}, False)],
+    ids=["newer login", "another's login", "plain token", "unnamed"],
+)
+def test_a_pickle_takes_another_token_only_from_its_own_users_login(tmp_path, now, taken):
+    file = tmp_path / "client.json"
+    login = {"endpoints": ["https://host"], "ca": "ca", "token": "old", "renewal": "key", "user": "ada"}
+    file.write_text(json.dumps(login))
+    pickled = pickle.dumps(Withheld(**vars(Config.load(file))))
+    file.write_text(json.dumps(login | {"token": "new"} | now))
+    assert pickle.loads(pickled).token == ("new" if taken else NO_TOKEN)
 
 
 def test_a_pool_gets_a_token_that_is_in_no_file(cluster, user, pool_map, monkeypatch):

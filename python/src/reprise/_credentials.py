@@ -6,7 +6,7 @@ from dataclasses import replace
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
-from .config import Config, files_by_token
+from .config import Config, files_by_token, users_by_login
 from .errors import ConfigError
 
 NO_TOKEN = "none"
@@ -24,20 +24,21 @@ class Withheld(Config):
 
     def __reduce__(self) -> tuple[Any, ...]:
         bare = replace(Config(**vars(self)), token=NO_TOKEN, renewal="")
-        return _completed, (bare, _name(self.token), files_by_token.get(self.token))
+        return _completed, (bare, _name(self.token), files_by_token.get(self.token), users_by_login.get(self.token))
 
 
 def remember(config: Config) -> None:
     _in_use[_name(config.token)] = config
 
 
-def _completed(config: Config, name: str, file: str | None) -> Config:
-    """A login's file may have a newer token. Any other file may be someone else's, so it must have the very one."""
+def _completed(config: Config, name: str, file: str | None, user: str | None = None) -> Config:
+    """A file must have the very token, unless it is that of a login, and has a newer one of the same user."""
     found = _in_use.get(name)
     for path in (file, None):
         with suppress(ConfigError):
-            if not found and (read := Config.load(path)).ca == config.ca and (path or _name(read.token) == name):
-                found = read
+            if not found and (read := Config.load(path)).ca == config.ca:
+                is_newer = path and user and users_by_login.get(read.token) == user
+                found = read if is_newer or _name(read.token) == name else None
     return replace(config, token=found.token, renewal=found.renewal) if found else config
 
 

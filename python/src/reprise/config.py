@@ -14,6 +14,8 @@ _ADVICE = "set REPRISE_CONFIG to the client.json that `reprise up` wrote, or run
 
 files_by_token: dict[str, str] = {}
 """Where this process has read each."""
+users_by_login: dict[str, str | None] = {}
+"""Whose each is, if ``reprise login`` gave it."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +53,7 @@ class Config:
             optional = content.get("growth", ""), content.get("cluster_key"), content.get("renewal", "")
             config = cls(tuple(content["endpoints"]), content["ca"], content["token"], *optional)
             files_by_token[config.token] = str(file.absolute())
+            users_by_login[config.token] = content.get("user") if config.renewal else None
             return config
         except OSError as error:
             raise ConfigError(f"cannot read {file}: {error.strerror}; {_ADVICE}") from error

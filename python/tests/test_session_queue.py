@@ -137,6 +137,26 @@ def test_a_submit_that_is_cut_off_leaves_no_part_of_a_batch_to_run(client, monke
     assert len(list(session.job.commands())) == 1
 
 
+def test_a_submit_that_is_interrupted_once_all_of_it_is_sent_cancels_its_batch(client, monkeypatch):
+    booking = far_booking(client)
+    send, sent = booking._channel.send, []
+
+    def interrupted(messages, *arguments):
+        posted = send(messages, *arguments)
+        sent.extend(command for message in messages for command in message.get("commands", []))
+        if len(sent) == 20:
+            sent.clear()
+            raise KeyboardInterrupt
+        return posted
+
+    monkeypatch.setattr(booking._channel, "send", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        booking.submit([LARGE] * 20)
+    (batch,) = eventually(booking.batches)
+    eventually(lambda: len(batch.so_far()) == 20)
+    assert {outcome.error for outcome in batch.so_far().values()} == {"cancelled"}
+
+
 @pytest.mark.parametrize("use", [lambda s: s.submit([BELL]), reprise.Session.hold, reprise.Session.close])
 def test_a_submit_that_loses_the_cluster_names_its_batch_and_the_next_call_cancels_that(client, monkeypatch, use):
     booking = far_booking(client)
@@ -153,12 +173,14 @@ def test_a_submit_that_loses_the_cluster_names_its_batch_and_the_next_call_cance
         patch.setattr(booking._transport, "call", down_after_one_send)
         with pytest.raises(reprise.Unavailable, match="no node answers") as raised:
             booking.submit([LARGE] * 20)
-    use(booking)
+    later = use(booking)
     batch = eventually(booking.batches)[0]
     assert f"batch {batch.id} " in str(raised.value)
     # The second send was in doubt, and has been repeated whole.
     eventually(lambda: sum(sends) < len(batch.so_far()) == 20)
     assert {outcome.error for outcome in batch.so_far().values()} == {"cancelled"}
+    submitted = [later.id] if isinstance(later, reprise.Batch) else []
+    assert [each.id for each in booking.batches()] == [batch.id, *submitted]
     booking.cancel()
 
 

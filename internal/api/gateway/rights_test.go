@@ -54,7 +54,7 @@ var rights = map[string]struct{ callers, request string }{
 	"GetTimeline": {readers, ofTheJob}, "ListEvents": {readers, ofTheJob}, "ListReservations": {"m" + readers, ofTheJob},
 	"Why": {readers, `{"job": JOB, "what": "end"}`}, "Diff": {readers, `{"job": JOB, "otherJob": JOB}`},
 	"ReadMetric": {readers, `{"jobs": [JOB], "name": "e"}`}, "Continue": {readers, `{"rerun": {"job": JOB}}`},
-	"Replies": {"c" + owners, `{"session": "s", "jobs": [JOB]}`},
+	"Replies": {readers, `{"session": "s", "jobs": [JOB]}`},
 	// It shows only replies to the caller's own sessions, and passes over jobs that they may not hear.
 	"ReadReplies": {"t" + researchers, `{"sessions": ["s"], "throughNow": true}`},
 

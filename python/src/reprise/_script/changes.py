@@ -1,6 +1,7 @@
 """Keeps what a step has put in the script's variables and containers, so that a resume can skip it and do the same."""
 
 import base64
+import operator
 import pickle
 import sys
 from collections.abc import Iterable, Iterator
@@ -79,7 +80,16 @@ def _copy(holder: Any) -> Any:
 def _get(holder: Any, key: Any) -> Any:
     if isinstance(holder, list):
         return holder[key] if key < len(holder) else _ABSENT
-    return holder.get(key, _ABSENT)
+    return dict.get(holder, key, _ABSENT) if isinstance(holder, dict) else holder.get(key, _ABSENT)
+
+
+def _can_undo(holder: Any, before: Any) -> bool:
+    """Says whether putting values back runs none of the script's code, and keeps the order of the keys."""
+    if not isinstance(holder, dict):
+        return True
+    keys = list(dict.keys(holder))[: len(before)]
+    is_plain = type(holder).__setitem__ is dict.__setitem__
+    return is_plain and len(keys) == len(before) and all(map(operator.is_, keys, before))
 
 
 def _put(holders: list[Any], changes: Iterable[Change]) -> list[Change]:
@@ -88,7 +98,9 @@ def _put(holders: list[Any], changes: Iterable[Change]) -> list[Change]:
     for number, key, value in changes:
         holder = holders[number]
         undoing.append((number, key, _get(holder, key)))
-        if value is _ABSENT:
+        if value is _ABSENT and isinstance(holder, dict):
+            dict.__delitem__(holder, key)
+        elif value is _ABSENT:
             del holder[key]
         elif isinstance(holder, list):
             holder[key : key + 1] = [value]
@@ -118,6 +130,8 @@ class Holdings:
         """
         with suppress(ValueError):  # It has deleted a closure's variable.
             changes = list(self._changes())
+            if not all(_can_undo(self._holders[n], self._copies[n]) for n in {n for n, _, _ in changes}):
+                return ""
             if _are_new_data(changes, earlier | last.shared) and len(data := pickle.dumps(changes)) <= _MAX_BYTES:
                 undone = _put(self._holders, [(n, key, _get(self._copies[n], key)) for n, key, _ in reversed(changes)])
                 are_all = self._reach.again().parts == self._reach.parts

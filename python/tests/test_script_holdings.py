@@ -1,4 +1,6 @@
-"""Looking at what a step has changed must not change it."""
+"""Watching a script must not change what it does."""
+
+import pytest
 
 
 def test_a_step_leaves_dicts_as_plain_python_does(scripts):
@@ -13,3 +15,17 @@ def test_a_step_leaves_dicts_as_plain_python_does(scripts):
         tune(), use(), print(tones, list(recent)), client.devices(), crash()
     """)
     assert first.lines == last.lines == ["{'q0': 5000000} ['b', 'c', 'a']"]
+
+
+@pytest.mark.known_bug("it was not called back")
+def test_a_finished_future_calls_back_at_once_beside_another_callback(scripts):
+    first, _ = scripts.to_the_end("""
+        import concurrent.futures, threading
+        go, began, over, seen = threading.Event(), threading.Event(), threading.Event(), []
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            (done := pool.submit(int)).result()
+            pool.submit(go.wait).add_done_callback(lambda _: (began.set(), over.wait(60)))
+            go.set(), began.wait(60), done.add_done_callback(seen.append), print(len(seen)), over.set()
+        client.devices(), crash()
+    """)
+    assert first.lines == ["1"], "it was not called back"

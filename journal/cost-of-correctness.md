@@ -75,3 +75,16 @@ With `--journals 5 --replicas 5 --node-faults`, ed40cd2 and 9c96eaca passed ever
 | While the busiest node is killed | 185, 81, 180 | 155, 156, 188 |
 | While the leader of lane 0 is killed | 19, 19, 22 | 48, 39, 55 |
 | Cores | 15.2, 14.4, 14.7 | 17.6, 17.4, 17.4 |
+
+## The fourth release and the fixes after it
+
+`reprise bench workloads/corvane.json --journals 5 --replicas 5 --duration 20`, with 6b0dee3a and ca8dbd26 in turn, on an otherwise idle machine of 32 cores. Every run carried about 301,900 messages a second, and passed every check.
+
+| | 6b0dee3a | ca8dbd26 |
+|---|---|---|
+| Route p99 of the class `0-loop`, ms | 12.9, 11.0, 15.6 | 11.3, 16.5, 13.7 |
+| With `--node-faults` | 16.0, 15.7, 26.1 | 17.4, 25.1, 46.5 |
+| Cores, without faults | 16.0, 15.1, 14.8 | 14.7, 14.8, 15.1 |
+| Wait for the host's processors in both runs, s | 3, 4, 56 | 5, 45, 2 |
+
+No cost shows without faults. With them, the one run of 46.5 ms was on a quiet host, and is not traced to any fix.

@@ -10,6 +10,9 @@ Each tester is a model that wrote none of the code. It had one part, and showed 
 | Execution and replay, with the clients' record | 4ad47d5b | 0 | 4 | 0 | 1 | 1 |
 | Fixes to the history | daf3f87f | 1 | 0 | 1 | 2 | 3 |
 | Fixes to clients and access | fef06c62 | 1 | 2 | 1 | 1 | 3 |
+| Fixes to scripts | acc77a4e | 0 | 4 | 0 | 2 | 6 |
+| Fixes to the journal and to stops | acc77a4e | 0 | 0 | 0 | 5 | 3 |
+| Fixes to the grid and workers, with the clients' record | acc77a4e | 0 | 1 | 0 | 2 | 3 |
 
 At ec4ad61c, scripts gave 13 bugs, of which 12 were from a fix, and access gave 7, of which 6 were. Those reports were lost, so it is not known that all of the scripts' are fixed.
 

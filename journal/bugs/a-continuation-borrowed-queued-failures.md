@@ -6,6 +6,6 @@
 
 **Cause.** A device's failure was lent unless it was the process's very last command.
 
-**Fix.** It is lent only if its process issued a command after it had come.
+**Fix.** It is lent only if its process issued a command after it had come, or if a later outcome is lent.
 
-**Test.** `TestQueuedCommandsThatFailedRunAgainUnlessTheirProcessWentOn`.
+**Test.** `TestOnlyTheFailuresAtTheEndOfAQueueRunAgain`.

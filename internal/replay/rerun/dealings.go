@@ -125,8 +125,8 @@ func (d *dealings) answered(id, window uint64, recorded *command) {
 	}
 }
 
-// lendable returns what a continuation is to get again. That leaves out the failures after which their process
-// issued nothing, since it is there to try those again; and unless the program is done, the windows after the last that was of use.
+// lendable returns what a continuation is to get again. That leaves out the last failures of a process, after which
+// it issued nothing, since it is there to try those again; and unless the program is done, the windows after the last that was of use.
 func (d *dealings) lendable(done bool) []*dealing {
 	inOrder := func(a, b *dealing) int { return cmp.Compare(a.order, b.order) }
 	bookings := throughLast(slices.SortedFunc(maps.Values(d.bookings), inOrder), func(b *dealing) bool { return b.measured || done && b.device.name != "" })
@@ -142,16 +142,16 @@ func (d *dealings) lendable(done bool) []*dealing {
 		if c.rank == 0 { // It never came.
 			c.rank = d.settled + 1
 		}
-		if c.measured && c.outcome.failed() && last[c.process].issued < c.rank {
-			c.measured, c.failure = false, 0
-		}
 		if !c.measured && (c.failure == 0 || c.failure == reprisev1.Reason_REASON_JOB_ENDED) {
 			c.outcome, c.failure = nil, cell.NotLent
 		} else if !c.measured && c.outcome != nil {
 			c.outcome = c.outcome.cutAfter(c.shots)
 		}
 	}
-	commands = throughLast(commands, func(c *dealing) bool { return c.measured && !c.outcome.endedEarly() })
+	// A failure before a lent outcome stays, or that outcome would overtake it.
+	commands = throughLast(commands, func(c *dealing) bool {
+		return c.measured && !c.outcome.endedEarly() && (!c.outcome.failed() || c.rank <= last[c.process].issued)
+	})
 	for _, c := range commands {
 		if last[c.process] == c {
 			delete(last, c.process)

@@ -149,12 +149,12 @@ def main(args):
 	l.wantSameContinuations(job, source)
 }
 
-func TestQueuedCommandsThatFailedRunAgainUnlessTheirProcessWentOn(t *testing.T) {
+func TestOnlyTheFailuresAtTheEndOfAQueueRunAgain(t *testing.T) {
 	const source = `
 def measure():
     w = book("p/0", 20)
     errors = [run(w, "bad first").error]
-    for circuit in ["bad a", "bad b", "good", "bad c"]:
+    for circuit in ["bad a", "good", "bad b", "bad c"]:
         run(w, circuit, wait = False)
     return errors + [recv(kind = "result").error for _ in range(4)]
 
@@ -166,7 +166,7 @@ def main(args):
 	l.Refused = "bad"
 	job := l.wait(l.submit(source, nil))
 	l.Refused = ""
-	if next := l.wait(l.continued(job, source)); job.Result.GetJson() != "[true,true,true,false,true]" || next.Result.GetJson() != "[true,false,false,false,false]" {
+	if next := l.wait(l.continued(job, source)); job.Result.GetJson() != "[true,true,false,true,true]" || next.Result.GetJson() != "[true,true,false,false,false]" {
 		t.Errorf("the job had the failures %v, and its continuation %v", job.Result, next.Result)
 	}
 }

@@ -165,6 +165,7 @@ func (c Cluster) Drain(ctx context.Context, node, successor model.NodeID) error 
 
 // Remove drains a node, and ends its membership.
 func (c Cluster) Remove(ctx context.Context, node, successor model.NodeID) error {
+	crowded := false
 	if node.Role() != model.Agent {
 		if err := c.Drain(ctx, node, successor); err != nil {
 			return err
@@ -175,13 +176,42 @@ func (c Cluster) Remove(ctx context.Context, node, successor model.NodeID) error
 		if err == nil && !reshape.OutOfRoom(status) {
 			err = c.await(ctx, nothing, nothing)
 			// A repair may have crowded a zone before the successor came.
-			if err == nil && node.Role() == model.Journal && reshape.MendsZones(status) {
-				err = c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Balance{Balance: new(reprisev1.BalanceReplicas)}})
-			}
+			crowded = node.Role() == model.Journal && reshape.MendsZones(status)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: node.String()}})
+	err := c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: node.String()}})
+	if err == nil && crowded {
+		c.tryBalance(ctx)
+	}
+	return err
+}
+
+// tryBalance gives up as soon as something is in the way. The status goes on warning of a zone that stays crowded.
+func (c Cluster) tryBalance(ctx context.Context) {
+	request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Balance{Balance: new(reprisev1.BalanceReplicas)}}
+	_ = c.Until(ctx, func() (string, error) {
+		status, err := c.Status(ctx)
+		if err != nil || hindersMoves(status) {
+			return "", err
+		}
+		response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.ChangeTopology, request)
+		return response.GetPending(), err
+	})
+}
+
+// hindersMoves reports whether a move of replicas could wait for a journal node to be repaired or restarted.
+func hindersMoves(status *reprisev1.GetClusterResponse) bool {
+	working := map[string]bool{}
+	for _, node := range status.Nodes {
+		if id, _ := model.ParseNode(node.Node); id.Role() == model.Journal && node.Leased {
+			return true
+		}
+		working[node.Node] = node.Up && !node.DiskStuck
+	}
+	return reshape.OutOfRoom(status) || slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool {
+		return slices.ContainsFunc(lane.WantedReplicas, func(node string) bool { return !working[node] })
+	})
 }

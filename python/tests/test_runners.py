@@ -47,8 +47,8 @@ os.wait()
 """
 
 UNMAPPED = """
-import os, time
-os.posix_fallocate(os.memfd_create("x"), 0, 200 << 20)
+import ctypes, os, time
+os.posix_fallocate(ctypes.CDLL(None).memfd_create(b"x", 0), 0, 200 << 20)
 time.sleep(30)
 """
 

@@ -216,3 +216,47 @@ def test_a_resume_tries_a_step_again_whose_exception_was_the_last_thing_before_t
         except ConnectionError: time.sleep(0.5), crash()
     """)
     assert last.lines == ["5"]
+
+
+CHANGING = """
+import numpy as np, time, uuid
+def add(name, row):
+    with open(name, "a") as file: print(row, file=file)
+row, rows = reprise.step(lambda n: add("rows", n)), pathlib.Path("rows")
+def tidy(): return rows.write_text("".join(sorted(rows.open())))
+@reprise.step
+def flush(): add("all", (rows.read_text(), time.time())), rows.unlink()
+@reprise.step
+def begin(): return os.mkdir("out"), add("all", 0), rows.write_text(run := uuid.uuid4().hex), run
+@reprise.step
+def total(n): np.save("sum.npy", n + (np.load("sum.npy") if os.path.exists("sum.npy") else np.zeros(200_000)))
+"""
+
+
+@pytest.mark.parametrize(
+    ("does", "shows"),
+    [
+        ("row(3), row(1), row(2), reprise.step(tidy)()", "rows.read_text()"),
+        ("row(3), row(1), row(2), tidy()", "rows.read_text()"),
+        ("row(0), row(1), flush(), row(2), row(3), flush(), row(4)", "rows.read_text(), open('all').read()"),
+        ("row(0), row(1), flush(), row(2), flush()", "rows.exists(), open('all').read()"),
+        ("run = begin(); row(0), row(1)", "run, rows.read_text()"),
+        ("total(1), total(2), total(3)", "np.load('sum.npy')[0]"),
+    ],
+)
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_step_is_not_applied_again_to_a_file_that_the_script_changed_later(scripts, tmp_path, does, shows, moves):
+    first = scripts.run(f"{CHANGING}{does}\nprint([{shows}]), client.devices(), crash()")
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    last = scripts.resume(first.job, folder=elsewhere if moves else None)
+    assert first.lines == last.lines != [] and last.state == "succeeded", last.stderr
+
+
+def test_a_step_may_use_a_database_that_gives_text_as_bytes(scripts):
+    run = scripts.run("""
+        import sqlite3
+        database = sqlite3.connect("kept.db")
+        database.text_factory = bytes
+        print(reprise.step(lambda: database.execute("select 'a'").fetchone())())
+    """)
+    assert run.lines == ["(b'a',)"], run.stderr

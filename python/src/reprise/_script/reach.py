@@ -8,6 +8,7 @@ import importlib.util
 import inspect
 import io
 import marshal
+import os
 import re
 import sys
 from collections import deque
@@ -167,7 +168,7 @@ class Reach:
                 raise ValueError("it may have rows left")
             return value.connection
         (cursor := value.cursor()).row_factory = None
-        paths = [path for _, _, path in cursor.execute("pragma database_list")]
+        paths = [os.fsdecode(path) for _, _, path in cursor.execute("pragma database_list")]
         if not all(paths):
             raise ValueError("it has tables in memory")
         self.databases += paths

@@ -29,10 +29,11 @@ EVENTS = {*_CHANGES, *_STARTS}
 # These may look at a file without naming it.
 _ANY_USE = {*_STARTS, "os.fork", "os.posix_spawn", "os.listdir", "os.scandir"}
 # Two runs of a step that leave the same file may differ in these.
-_APART = {"at": None, "id": None, "updates": None}
+_APART = {"at": None, "id": None, "updates": None, "base": None}
 _FOLDER, _GONE = "folder", "gone"
 # A file system's clock may lag by a tick.
-_BEGAN = time.time_ns() - 10_000_000
+_TICK_NS = 10_000_000
+_BEGAN = time.time_ns() - _TICK_NS
 
 _watches: list["Watch"] = []
 _found: dict[Path, int] = {}
@@ -40,6 +41,12 @@ _found: dict[Path, int] = {}
 _origins: dict[str, str] = {}
 _unread: dict[Path, str] = {}
 """Has the id of each version of a file that a step has written and not kept, until something looks at it."""
+_bases: dict[Path, str] = {}
+"""Has the mark of each file that a step has written anew. The next step that builds on the file records it."""
+_ahead: set[Path] = set()
+"""Has the files that the script had already rewritten since a skipped step added to them."""
+_put: dict[Path, object] = {}
+"""Has the version of each file whose whole content this start has put back."""
 
 
 class _Looking(threading.local):
@@ -151,8 +158,10 @@ class Watch:
             size, mode = (version[0] - (start or 0), version[-1]) if version else (0, 0)
             name = os.fsencode(path.relative_to(contents.homes[home])).decode("latin-1")
             change: Json = {"home": home, "name": name, "start": start, "size": size, "mode": mode}
-            change |= {"state": _state(path, start, size), "at": version[2] if version else 0}
+            change |= {"state": _state(path, start, size), "at": version[2] if version else time.time_ns() - _TICK_NS}
             change |= {"updates": True} if path in self._updated else {}
+            if path in _bases and (start or path in self._updated):
+                change["base"] = _bases[path]
             with suppress(OSError):
                 if change["state"] == _FOLDER:
                     kept.append(b"")
@@ -220,6 +229,16 @@ def _is_left_over(path: Path, since: int) -> bool:
     return _found[path] >= since
 
 
+def _mark(change: Json) -> str:
+    return host.digest(f"{change['name']} {change['state']}").hex()[:20]
+
+
+def _is_built_on(change: Json) -> bool:
+    """Says whether a later step has added to the file, or updated one that is too large to put back."""
+    begins_so = _state(_path_of(change), 0, change["size"]) == change["state"] if change.get("kept") else True
+    return begins_so and _origin(_mark(change)) == "step"
+
+
 def _remedy(change: Json) -> Literal["none", "restore", "run"]:
     """Says what a file needs if its step is to be skipped. Nothing is overwritten that may be another job's work."""
     path, start, is_kept = _path_of(change), change["start"], change.get("kept")
@@ -227,12 +246,19 @@ def _remedy(change: Json) -> Literal["none", "restore", "run"]:
         return "none"
     if (state := _state(path, start, change["size"])) == change["state"]:
         return "none"
+    version = _version(path)
+    is_put = bool(version) and _put.get(path) == version
+    if change["state"] == _GONE and version:
+        return "restore" if is_put else "none" if _is_left_over(path, change["at"]) else "run"
+    if start is not None and version and _is_left_over(path, change["at"]) and (path in _ahead or version[0] != start):
+        _ahead.add(path)
+        return "none"
     if start is not None or state in (_GONE, _FOLDER) or not stat.S_ISREG(change["mode"]):
         return "restore" if is_kept else "run"
     is_later, updates = _is_left_over(path, change["at"]), change.get("updates")
-    if is_kept and (not (is_later or updates) or _origin(state) == "step"):
+    if is_kept and (is_put or not (is_later or updates) or _origin(state) == "step"):
         return "restore"
-    return "none" if is_later and updates else "run"
+    return "none" if is_later and (updates or _is_built_on(change)) else "run"
 
 
 def _superseded(version: str, **answer: bool) -> bool:
@@ -243,6 +269,9 @@ def _superseded(version: str, **answer: bool) -> bool:
 def _follow(change: Json) -> None:
     _origins.setdefault(change["state"], "step")
     _unread.pop(path := _path_of(change), None)
+    _bases.pop(path, None)
+    if change["start"] is None and stat.S_ISREG(change["mode"]) and not change.get("updates"):
+        _bases[path] = _mark(change)
     if "id" in change:
         _listen_to_probes()
         _unread[path] = change["id"]
@@ -270,12 +299,18 @@ def restore(changes: Iterable[Json], kept: Iterable[bytes]) -> None:
     contents_kept = iter(kept)
     for change in changes:
         content, path = next(contents_kept) if change.get("kept") else b"", _path_of(change)
-        if _remedy(change) == "restore":
+        if (remedy := _remedy(change)) == "restore" and change["state"] == _GONE:
+            path.unlink()
+        elif remedy == "restore":
             (path if change["state"] == _FOLDER else path.parent).mkdir(parents=True, exist_ok=True)
             if change["state"] != _FOLDER:
+                before = _version(path)
                 with path.open("wb" if change["start"] is None else "ab") as file:
                     file.write(content)
                 path.chmod(stat.S_IMODE(change["mode"]) | stat.S_IWUSR)
+                _found[path] = -1
+                if change["start"] is None or not (before and before[0]) or _put.get(path) == before:
+                    _put[path] = _version(path)
         _follow(change)
 
 

@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/contain"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/debugger"
@@ -181,7 +182,7 @@ func replayError(err error) error {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case cluster.Damaged(err):
 		return connect.NewError(connect.CodeDataLoss, err)
-	case errors.Is(err, cluster.ErrUnavailable), connect.CodeOf(err) == connect.CodeUnavailable:
+	case errors.Is(err, cluster.ErrUnavailable), errors.Is(err, producer.ErrNoMajority), connect.CodeOf(err) == connect.CodeUnavailable:
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, records.ErrBadQuery):
 		return firstInvalid(err)

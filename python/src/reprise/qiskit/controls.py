@@ -41,4 +41,4 @@ def _renamed(gate: Gate) -> Gate:
 
 def _is_custom(gate: Gate) -> bool:
     """Says whether it is a plain gate, or of a class that is based on nothing more in Qiskit than that."""
-    return next((each for each in type(gate).__mro__ if each.__module__.startswith("qiskit.")), None) is Gate
+    return next((each for each in type(gate).__mro__ if str(each.__module__).startswith("qiskit.")), None) is Gate

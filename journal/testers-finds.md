@@ -23,3 +23,16 @@ At ec4ad61c, scripts gave 13 bugs, of which 12 were from a fix, and access gave 
 | 4ad47d5b | 3,000 | 0 |
 | daf3f87f | 3,000 | 60, all of delivery, by a fix that c419f169 replaced |
 | c3d11948 | 4,000 | 0 |
+| acc77a4e | 4,000 | 0 |
+
+## Cases and the outside checker
+
+All of these ran on a crowded machine.
+
+| Run | At | Result |
+|---|---|---|
+| The 210 cases of the fourth release's bugs | ca8dbd26 | 198 clear, 9 show, and 3 could not run |
+| `standard` | db69fd79 | 19 of 20 passed. `device-kills-stale` [found a bug](bugs/a-replay-called-a-lost-majority-a-bug.md), and passed with that seed after the fix. |
+| `rules` | db69fd79 | 10 of 10 |
+| `years` | 1b9918ee | 5 of 5 |
+| `users` | 1b9918ee | The first 4 of 8 passed. The rest, and `study`, were not run. |

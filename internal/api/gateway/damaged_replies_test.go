@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -20,10 +21,18 @@ type damagedPast struct {
 	ahead.Saved
 	before model.Epoch
 	log    model.JobID
+	// replays has the contexts of those that derive a log which no worker has sent in time. This cluster has no
+	// checkpoint, so they begin at epoch 1, whichever job they are for.
+	replays *sync.Map
+}
+
+func (h damagedPast) CellStates(ctx context.Context, cells []model.CellID, through model.Epoch) (model.Epoch, []byte, error) {
+	h.replays.Store(ctx, true)
+	return h.Saved.CellStates(ctx, cells, through)
 }
 
 func (h damagedPast) SparseTape(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func([]byte) error) error {
-	if from < h.before {
+	if _, isReplay := h.replays.Load(ctx); from < h.before && !isReplay {
 		return history.ErrDamaged
 	}
 	return h.Saved.SparseTape(ctx, cell, from, through, yield)
@@ -61,7 +70,7 @@ func TestDamageFailsAReadingOfRepliesOnlyIfItCouldHideOne(t *testing.T) {
 	end := max(must(c.operator.Wait(t.Context(), asked.Id)).EndEpoch, must(c.operator.Wait(t.Context(), third.Id)).EndEpoch)
 
 	for node, log := range []uint64{0, uncalled, called} {
-		c.gateways[node].history = damagedPast{c.gateways[node].history, model.Epoch(asked.StartEpoch), model.JobID(log)}
+		c.gateways[node].history = damagedPast{c.gateways[node].history, model.Epoch(asked.StartEpoch), model.JobID(log), new(sync.Map)}
 	}
 	var after uint64
 	for node := range 2 {

@@ -127,9 +127,6 @@ func (c *cluster) start(ctx context.Context, o *Options) (err error) {
 		return err
 	}
 	c.Binary, c.injector = o.Binary, nodefault.Attach(c.Cluster)
-	if o.Soak > 0 && !slices.ContainsFunc(o.Faults, faults.MayTouchLinks) {
-		c.Dial = nil // A proxy doubles what each frame costs.
-	}
 	if slices.Contains(o.Faults, faults.Repair) {
 		err = c.writeSettings(c.Path(), fmt.Sprintf("replace_after = %q", faults.ReplaceAfter))
 	} else if forGood {

@@ -36,7 +36,7 @@ type Scenario struct {
 var ordinary = load.Size{Slots: 12, Messages: 400, Results: 50, Holders: 8, Windows: 4, Idlers: 2, Bulk: 8000}
 
 // light leaves a history of half an hour that still fits in memory.
-var light = load.Size{Slots: 4, Messages: 60, Results: 5, Holders: 2, Windows: 2, Idlers: 2, Bulk: 500, Sparing: true}
+var light = load.Size{Slots: 6, Messages: 100, Results: 10, Holders: 4, Windows: 2, Idlers: 2, Bulk: 500, Sparing: true}
 
 // Scenarios returns them all, the default first.
 func Scenarios() []Scenario {

@@ -120,11 +120,6 @@ func Check(name string) error {
 // NeedsMounts reports whether a fault fills disks, for which each node needs one of its own.
 func NeedsMounts(name string) bool { return strings.HasPrefix(name, "full") }
 
-// MayTouchLinks reports whether a fault could need the proxies between the nodes.
-func MayTouchLinks(name string) bool {
-	return !ForGood(name) && !strings.HasPrefix(name, "kill") && !strings.HasPrefix(name, "pause-")
-}
-
 func restartsSeveral(name string) bool {
 	return strings.HasPrefix(name, "restart") || strings.HasPrefix(name, "forget") || strings.HasPrefix(name, "gone") || name == Repair || NeedsZones(name)
 }

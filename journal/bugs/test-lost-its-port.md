@@ -11,3 +11,4 @@
 **Tests.** `TestAStoppedNodeKeepsItsClaimedPorts`, `test_the_udp_twins_of_the_clusters_ports_are_held`.
 
 **Seen again.** At 3af02a59, one new cluster of the end-to-end tests found a port taken between choosing it and listening on it. What took it is unknown. Another program, which holds no claims, was stopping and starting its own clusters on the same machine.
+It showed once more in a test that chooses a second cluster's ports half a minute before it starts that cluster, again while such a program ran. It has never shown without one.

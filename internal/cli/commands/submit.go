@@ -83,9 +83,6 @@ func (o *submitOptions) command(command *cobra.Command, complete func(*cobra.Com
 	// have used, while freed time was closed to most: set it when isolation matters more than an early window. Gain not measured
 	// (journal/freed-time.md).
 	flags.BoolVar(&o.spec.NoFreedTime, "no-freed-time", false, "take no time or quota that faults free, and so stay out of their scopes")
-	// Gives earlier windows under semantics 1. Off, as the job joins the scope of the fault that freed them: set it only on such a
-	// cluster, since later rules give that time to all. Gain not measured (journal/lending.md).
-	flags.BoolVar(&o.spec.SpareTime, "spare-time", false, "take time that faults free, in a cluster that is still on semantics 1")
 	flags.Uint64Var(&o.spec.Seed, "seed", 0, "seed the random streams (default: the job's number)")
 	addAmendableFlags(command, &o.spec)
 	flags.Uint32Var(&o.spec.Millicores, "millicores", 0, "the fuel of each part, in thousandths of a core (default: the cluster's)")

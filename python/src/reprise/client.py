@@ -54,7 +54,6 @@ class JobOptions(CommonOptions, total=False):
     allow: Sequence[str]
     links: Sequence[str]
     replaces: int
-    spare_time: bool
     no_freed_time: bool
     millicores: int
     memory_mib: int

@@ -57,27 +57,27 @@ def parity(outcome, qubits):
 
 
 def test_each_level_removes_its_bias_and_can_be_undone_later(noisy, cluster, client, user):
-    estimator = Estimator(mode=noisy, options={"default_shots": 64_000, "environment": {"job_tags": ["fig3"]}})
+    estimator = Estimator(mode=noisy, options={"default_shots": 200_000, "environment": {"job_tags": ["fig3"]}})
     estimator.options.resilience_level = 2
     job = estimator.run([(PAIR, ENERGY, ANGLES)])
     result = job.result(120)
     gates, a = (1 - 0.03 * 16 / 15) ** 3, ANGLES[:, 0]
     raw = 3 + gates * (0.88**2 * (1 + 0.5 * np.sin(a)) + 0.88 * 0.8 * np.cos(a))
-    assert agrees(result[0].data, EXACT, 0.03) and result[0].data.evs_extrapolated.shape == (2, 2, 4)
+    assert agrees(result[0].data, EXACT, 0.012) and result[0].data.evs_extrapolated.shape == (2, 2, 4)
     assert result[0].metadata["resilience"]["zne"]["extrapolator"].tolist() == ["exponential"] * 2
     assert result[0].metadata["commands"] == {job.job_id(): [1, 2, 3, 4, 5, 6]}
     calibration = result[0].metadata["calibration"]["devices"]["alpha/q0"]
     assert calibration["commands"] == {job.job_id(): [0]} and calibration["settings"]["readout_error"] == 0.06
-    assert calibration["readout_errors"] == pytest.approx({0: 0.06, 1: 0.06}, abs=0.01)
+    assert calibration["readout_errors"] == pytest.approx({0: 0.06, 1: 0.06}, abs=0.006)
 
     with reprise.connect(cluster.config, user=user) as other:
         found = Estimator(get_backend(client=other)).retrieve_job(result.metadata["job_id"]).result(60)
     pickled = pickle.dumps(found)
     assert cluster.config.token.encode() not in pickled
     later = pickle.loads(pickled)
-    assert agrees(later.reanalyse(zne_mitigation=False)[0].data, 3 + gates * (EXACT - 3), 0.02)
+    assert agrees(later.reanalyse(zne_mitigation=False)[0].data, 3 + gates * (EXACT - 3), 0.01)
     bare = later.reanalyse(resilience_level=0)
-    assert agrees(bare[0].data, raw, 0.015)
+    assert agrees(bare[0].data, raw, 0.006)
     assert np.array_equal(bare.reanalyse(resilience_level=2)[0].data.evs, result[0].data.evs)
     line = np.polyfit([1, 3], result[0].data.evs_noise_factors[:, :2].T, 1)
     assert later.reanalyse(extrapolator="linear", noise_factors=[1, 3])[0].data.evs == pytest.approx(line[1])
@@ -103,7 +103,7 @@ def test_a_calibration_is_reused_only_where_it_belongs(noisy, admin, client):
     job = reusing.run([pub])
     result = Estimator(noisy).retrieve_job(job.job_id()).result(60)
     assert len(result.outcomes) == 1 and result[0].metadata["calibration"]["job_id"] == first.job_id()
-    assert agrees(result[0].data, 0.968**3, 0.02) and result[0].data.evs == job.result(60)[0].data.evs
+    assert agrees(result[0].data, 0.968**3, 0.015) and result[0].data.evs == job.result(60)[0].data.evs
     with pytest.raises(QiskitError, match=r"no readout calibration for qubits \[2\]"):
         reusing.run([(QuantumCircuit(3), "ZZZ")])
     with pytest.raises(QiskitError, match="on beta/q0; it calibrated alpha/q0"):

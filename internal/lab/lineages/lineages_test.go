@@ -1,6 +1,7 @@
 package lineages
 
 import (
+	"bytes"
 	"flag"
 	"maps"
 	"reflect"
@@ -45,10 +46,12 @@ func TestALaneThatIsCutAtASegmentsEndIsArchived(t *testing.T) {
 
 func TestASeedRepeats(t *testing.T) {
 	tier.Long(t)
-	names := func(w *world) []string { return slices.Sorted(maps.Keys(w.site.store.Objects())) }
+	// Stores in memory are numbered across runs, so an object that names one differs.
+	namesAStore := func(object []byte) bool { return bytes.Contains(object, []byte("memory://")) }
+	same := func(a, b []byte) bool { return bytes.Equal(a, b) || namesAStore(a) && namesAStore(b) }
 	for seed := range uint64(5) {
 		a, b := newWorld(t.Context(), seed, nil), newWorld(t.Context(), seed, nil)
-		if !reflect.DeepEqual(a.run(), b.run()) || !maps.Equal(a.truth.before, b.truth.before) || !slices.Equal(names(a), names(b)) {
+		if !reflect.DeepEqual(a.run(), b.run()) || !maps.Equal(a.truth.before, b.truth.before) || !maps.EqualFunc(a.site.store.Objects(), b.site.store.Objects(), same) {
 			t.Errorf("seed %d gives two runs", seed)
 		}
 	}

@@ -80,9 +80,9 @@ func TestALaneStartsAfterAStopAtAnyStepOfAChange(t *testing.T) {
 		for _, stops := range []string{"all", "some"} {
 			t.Run(fmt.Sprint(name, ", and ", stops, " stop"), func(t *testing.T) {
 				t.Parallel()
-				eachSeed(t, 20, func(t *testing.T, seed uint64) {
+				eachSeed(t, 400, func(t *testing.T, seed uint64) {
 					c, running := ch.begin(t, seed)
-					for range c.sim.Rand().IntN(14 * len(running)) { // a few more steps than most changes take
+					for range seed % 100 {
 						c.advance(running)
 					}
 					moved := c.hasMoved()

@@ -10,17 +10,23 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
-const liveJobs = 1 << 16
+const liveJobs, amendedJobs = 1 << 16, 1 << 14
 
 // knownJobs remembers what is needed to route to a job and to allow access. Only whether
 // it has ended and whom it is shared with can go stale.
 type knownJobs struct {
 	mu sync.Mutex
-	// Few ended jobs are kept, or they would go on filling the node's memory for hours.
+	// Ended jobs are kept as long as their replies. Few older ones are, or they would go on filling the node's memory for hours.
 	live, ended *uplink.Recent[uint64, *outline]
+	// amended has the epoch of each job's last amendment, of all from the epoch amendedFrom through the epoch followed.
+	amended     map[uint64]uint64
+	amendedFrom uint64
+	followed    atomic.Uint64
 	// stalled says that the feed has brought nothing for seconds.
 	stalled atomic.Bool
 }
@@ -40,9 +46,11 @@ type outline struct {
 	services       []uint64
 	// mayBeScript is also set if the arguments were left out.
 	mayBeScript bool
-	// unstarted and filesOf are as in a Job.
-	unstarted bool
-	filesOf   uint64
+	// These are as in a Job.
+	unstarted       bool
+	filesOf, parent uint64
+	// It shows every amendment before the epoch asOf.
+	asOf uint64
 }
 
 // takesFrom reports whether a job is known to take a caller's messages.
@@ -53,16 +61,21 @@ func (o *outline) takesFrom(caller access.Caller) bool {
 }
 
 func newKnownJobs() *knownJobs {
-	return &knownJobs{live: uplink.NewRecent[uint64, *outline](liveJobs), ended: uplink.NewRecent[uint64, *outline](1 << 12)}
+	return &knownJobs{
+		live: uplink.NewRecent[uint64, *outline](liveJobs), ended: uplink.NewRecent[uint64, *outline](1<<12).Keeping(replies.KeptFor, liveJobs),
+		amended: map[uint64]uint64{},
+	}
 }
 
-func (k *knownJobs) note(job *reprisev1.Job) *outline {
+func (k *knownJobs) note(job *reprisev1.Job) *outline { return k.noteAsOf(job, 0) }
+
+func (k *knownJobs) noteAsOf(job *reprisev1.Job, epoch uint64) *outline {
 	o := &outline{
 		owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), parts: max(1, int(job.Spec.GetParts())), lanes: int(job.Lanes),
 		start: model.Epoch(job.StartEpoch), end: job.EndEpoch, refused: job.State == reprisev1.JobState_JOB_STATE_REFUSED,
 		submitted: job.SubmittedAt.AsTime(), ended: final(job), serves: job.Spec.GetServes() != "", links: len(job.Spec.GetLinks()) > 0, services: job.Services,
 		mayBeScript: job.ArgsOmitted || record.ManifestOf(job.Spec) != nil, readableBy: job.Spec.GetReadableBy(), revision: job.Revision,
-		unstarted: job.Unstarted, filesOf: job.FilesOf,
+		unstarted: job.Unstarted, filesOf: job.FilesOf, parent: job.Parent, asOf: epoch,
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -88,13 +101,23 @@ func (k *knownJobs) peek(id uint64) *outline {
 	return o
 }
 
-// current returns a job if the caller's right can be judged by it, or nil. The feed does not tell how an ended job's sharing changes.
+// current returns a job if the caller's right can be judged by it, or nil.
 func (k *knownJobs) current(caller access.Caller, id uint64) *outline {
 	o := k.peek(id)
-	if o == nil || o.unstarted && !o.ended || caller.Job != 0 && caller.Job != id || !caller.Operator && caller.User != o.owner && (o.ended || k.stalled.Load()) {
+	if o == nil || o.unstarted && !o.ended || caller.Job != 0 && caller.Job != id || !caller.Operator && caller.User != o.owner && (k.outdated(id, o) || k.stalled.Load()) {
 		return nil
 	}
 	return o
+}
+
+// outdated reports whether an ended job may have been amended since its outline. The feed may tell only that it was, and not how.
+func (k *knownJobs) outdated(id uint64, o *outline) bool {
+	if !o.ended {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return o.asOf < k.amendedFrom || o.asOf <= max(k.amended[id], k.amended[o.parent])
 }
 
 // get returns a job that the caller is known to see without being in any project, or nil.
@@ -109,18 +132,10 @@ func (k *knownJobs) get(caller access.Caller, id uint64) *outline {
 func (k *knownJobs) follow(ctx context.Context, feed *uplink.Feed) {
 	ticker := time.NewTicker(sharingLease)
 	defer ticker.Stop()
-	for epoch := uint64(0); ; {
-		updates, whole, more := feed.After(epoch)
-		if !whole { // Any of them may have ended.
-			k.mu.Lock()
-			k.live = uplink.NewRecent[uint64, *outline](liveJobs)
-			k.mu.Unlock()
-		}
-		for _, update := range updates {
-			epoch = update.Epoch
-			for _, job := range update.Jobs {
-				k.note(job)
-			}
+	for {
+		updates, whole, more := feed.After(k.followed.Load())
+		for i, update := range updates {
+			k.take(update, i == 0 && !whole)
 		}
 		k.stalled.Store(feed.Stalled() != nil)
 		select {
@@ -132,17 +147,56 @@ func (k *knownJobs) follow(ctx context.Context, feed *uplink.Feed) {
 	}
 }
 
-// outline returns a job that the caller may see.
+func (k *knownJobs) take(update *meshpb.GridUpdate, afterGap bool) {
+	k.mu.Lock()
+	if afterGap { // Any of them may have ended.
+		k.live = uplink.NewRecent[uint64, *outline](liveJobs)
+	}
+	if afterGap || len(k.amended) >= amendedJobs {
+		k.amended, k.amendedFrom = map[uint64]uint64{}, update.Epoch
+	}
+	asOf := update.Epoch + 1
+	for _, id := range update.Amended { // The grid has forgotten these, perhaps only since it gave their states.
+		k.amended[id], asOf = update.Epoch, update.Epoch
+	}
+	for _, job := range update.Jobs {
+		if job.Revision > 0 && final(job) { // A slow look-up may yet bring an earlier revision.
+			k.amended[job.Id] = update.Epoch
+		}
+	}
+	k.mu.Unlock()
+	for _, job := range update.Jobs {
+		k.noteAsOf(job, asOf)
+	}
+	k.followed.Store(update.Epoch)
+}
+
+// outline returns a job that the caller may see. Another's that has ended is looked up, so that its unsharing counts at once.
 func (g *Gateway) outline(ctx context.Context, id uint64) (*outline, error) {
+	caller := access.CallerOf(ctx)
+	if o := g.known.peek(id); o != nil && o.ended && !caller.Operator && caller.User != o.owner {
+		return g.freshOutline(ctx, id)
+	}
+	return g.knownOutline(ctx, id)
+}
+
+// knownOutline is outline for messages and replies, and goes by the feed for ended jobs too.
+// Late ones mostly belong to such jobs, so with a look-up for each, a backlog would only grow.
+func (g *Gateway) knownOutline(ctx context.Context, id uint64) (*outline, error) {
 	if o := g.known.current(access.CallerOf(ctx), id); o != nil {
 		if right, err := g.rightTo(ctx, o); err == nil && right > noRight {
 			g.relyOn(ctx, id, o.owner)
 			return o, nil
 		}
 	}
+	return g.freshOutline(ctx, id)
+}
+
+func (g *Gateway) freshOutline(ctx context.Context, id uint64) (*outline, error) {
+	followed := g.known.followed.Load()
 	job, err := g.job(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return g.known.note(job), nil
+	return g.known.noteAsOf(job, followed+1), nil
 }

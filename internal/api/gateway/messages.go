@@ -178,7 +178,7 @@ func (g *Gateway) outlines(ctx context.Context, ids []uint64, harmless func(erro
 	for i, id := range ids {
 		lookups.Go(func() (err error) {
 			if err = ctx.Err(); err == nil {
-				found[i], err = g.outline(ctx, id)
+				found[i], err = g.knownOutline(ctx, id)
 			}
 			if harmless(err) {
 				return nil

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
@@ -150,13 +151,37 @@ func (g *Gateway) recheck(ctx context.Context, e *exchange) {
 
 // untilUnshared has send fail at a reply of a job that is no longer shared with the caller, so that no cursor passes it.
 func (g *Gateway) untilUnshared(ctx context.Context, send func(*reprisev1.RepliesResponse) error) func(*reprisev1.RepliesResponse) error {
+	check := func(id uint64) error {
+		err := g.mayStillHear(ctx, id)
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return refuse(connect.CodeNotFound, "a reply of job %d is held back: %w", id, errUnshared)
+		}
+		return err
+	}
 	return func(response *reprisev1.RepliesResponse) error {
+		var unknown []uint64
 		for i, r := range response.Replies {
 			if i > 0 && r.Job == response.Replies[i-1].Job {
 				continue
-			} else if err := g.mayStillHear(ctx, r.Job); connect.CodeOf(err) == connect.CodeNotFound {
-				return refuse(connect.CodeNotFound, "a reply of job %d is held back: %w", r.Job, errUnshared)
-			} else if err != nil {
+			} else if g.known.current(access.CallerOf(ctx), r.Job) == nil {
+				unknown = append(unknown, r.Job)
+			} else if err := check(r.Job); err != nil {
+				return err
+			}
+		}
+		if len(unknown) > 0 {
+			lookups, failed := errgroup.WithContext(ctx)
+			lookups.SetLimit(parallelLookups)
+			slices.Sort(unknown)
+			for _, id := range slices.Compact(unknown) {
+				lookups.Go(func() error {
+					if err := failed.Err(); err != nil {
+						return err
+					}
+					return check(id)
+				})
+			}
+			if err := lookups.Wait(); err != nil {
 				return err
 			}
 		}
@@ -196,7 +221,7 @@ func (g *Gateway) mayStillHear(ctx context.Context, id uint64) (err error) {
 		o, err = g.outline(access.SeeingAll(ctx), id)
 	}
 	if err == nil && !o.serves && o.owner != caller.User {
-		_, err = g.outline(ctx, id)
+		_, err = g.knownOutline(ctx, id)
 	}
 	return err
 }

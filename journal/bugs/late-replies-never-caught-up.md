@@ -1,0 +1,19 @@
+# Late replies never caught up
+
+**How it showed.** Over a thousand short jobs started each second, and researchers wrote to jobs that others had shared with them. After a data lane's leader was cut off for under 3 s, waits grew for as long as the load lasted. Nothing was lost.
+
+**Found by.** An independent run of the benchmark.
+
+**Cause.** A gateway trusted what it knew of a shared job only while the job ran. After its end, it asked the grid again for each reply, one after another, and for each request with a message to it.
+So once replies were later than their jobs' ends, a stream passed under a hundred a second, and every further reply came later still. Its client heard nothing meanwhile, and began again at the next node. On scarce cores it took no fault.
+
+**Fix.** Messages and replies go by the feed for ended jobs too. One is looked up only if the feed has since named it or its array as amended, or had a gap. Ended jobs are remembered for as long as their replies, up to 131,072.
+The look-ups that remain are made once for each job of a response, and side by side.
+
+**Tests.** `late_replies_test.go` in `internal/api/gateway`, and
+
+    reprise bench workloads/other/late-replies.json --journals 5 --replicas 5 --lanes 2 --node-faults --strike-lane 1
+
+On eight cores of a busy machine, that run used to owe replies 30 s after its load had ended. Now no route took over 1.2 s.
+
+**Cost and limits.** An ended job's unsharing stops its replies when the feed tells of it, as for a running job, and not at once. Other reads still ask the grid. A gateway keeps up to two minutes of ended jobs, at about 300 bytes each.

@@ -96,7 +96,8 @@ type Lane struct {
 	published uint64
 	publishAt time.Duration
 	// wakeAt is the earliest wakeUp that is set, or 0.
-	wakeAt time.Duration
+	wakeAt  time.Duration
+	unsaved saveLedger
 }
 
 type (
@@ -360,7 +361,8 @@ func (l *Lane) Apply(index uint64, entry []byte) {
 		l.announceTopology()
 	}
 	if l.log.Ledger.Seal.Epoch != epoch && l.log.Ledger.Seal.Checkpoint {
-		l.env.Send(l.log.Local(actor.ReaderPort(l.log.Lane)), saveLedger(l.log.Ledger.SaveLater()))
+		l.unsaved.newest.Store(new(l.log.Ledger.SaveLater()))
+		l.env.Send(l.log.Local(actor.ReaderPort(l.log.Lane)), &l.unsaved)
 	}
 	// An entry of a later term may sit at an index that this leader proposed.
 	if l.leader != nil && l.leader.writer.Term == l.log.Raft.Term() {

@@ -3,6 +3,7 @@ package lane
 import (
 	"fmt"
 	"path"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,7 +26,8 @@ type reader struct {
 }
 
 // saveLedger keeps a ledger on disk, which spares a restart the entries before it.
-type saveLedger func() []byte
+// It holds only the newest, since a replica that catches up passes checkpoints faster than they can be written.
+type saveLedger struct{ newest atomic.Pointer[func() []byte] }
 
 func (r *reader) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
@@ -35,8 +37,10 @@ func (r *reader) Receive(from actor.Addr, msg any) {
 		if from.Node.Role() != model.Agent {
 			r.sendChunk(from, m)
 		}
-	case saveLedger:
-		if err := disk.WriteChecked(r.disk, ledgerFile(r.lane), m()); err != nil {
+	case *saveLedger:
+		if save := m.newest.Swap(nil); save == nil {
+			return
+		} else if err := disk.WriteChecked(r.disk, ledgerFile(r.lane), (*save)()); err != nil {
 			r.env.Log().Warn("cannot save a lane's ledger; a restart will take longer", "lane", r.lane, "error", err)
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/journal/lane/feed"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -31,6 +33,25 @@ func TestALedgerAheadOfTheLogIsNotKeptForTheNextStart(t *testing.T) {
 	}
 	if _, err := disk.ReadFile(fs, ledgerFile(1)); err == nil {
 		t.Fatal("the ledger is still there")
+	}
+}
+
+func TestOnlyTheNewestLedgerWaitsToBeSaved(t *testing.T) {
+	const checkpoints = 50
+	fs, env := disk.NewMem(1), actortest.NewEnv(actor.Addr{})
+	log := &logbook.Log{Lane: 1, Env: env, Ledger: ledger.New(1)}
+	l := &Lane{log: log, env: env, feeder: feed.New(log), told: log.Ledger.Checkpoints[:]}
+	for index := uint64(1); index <= checkpoints; index++ {
+		marker := model.Seal{Epoch: model.Epoch(index), Lanes: 1, Semantics: model.Semantics, Checkpoint: true}.Input(model.KindMarker)
+		l.Apply(index, marker.Append(nil))
+	}
+	sent := actortest.Take[any](env)
+	if env.Err != nil || len(sent) == 0 {
+		t.Fatalf("no ledger is to be saved: %v", env.Err)
+	}
+	(&reader{env: env, lane: 1, disk: fs}).Receive(actor.Addr{}, sent[0])
+	if saved, err := disk.ReadChecked(fs, ledgerFile(1)); !bytes.Equal(saved, log.Ledger.Save()) {
+		t.Errorf("an older ledger was kept: %v", err)
 	}
 }
 

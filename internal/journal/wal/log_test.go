@@ -345,6 +345,23 @@ func TestOpenAndMemoryDoNotGrowWithTheEntries(t *testing.T) {
 	}
 }
 
+func TestSmallEntriesDoNotFillTheCache(t *testing.T) {
+	log, err := Open(disk.NewMem(1), Options{})
+	must(t, err)
+	const last, oldest = 3 * mostCachedEntries, 2*mostCachedEntries + 1
+	var entries []Entry
+	for index := range uint64(last) {
+		entries = append(entries, entry(0, index+1, 1))
+	}
+	must(t, log.commit([]*Write{{Entries: entries}}))
+	if log.Cached(0, oldest-1, last, 0) != nil || log.Cached(0, oldest, last, 0) == nil {
+		t.Errorf("%d entries are cached", len(log.lanes[0].tail.entries))
+	}
+	if terms, _ := readAll(t, log, 0); len(terms) != last {
+		t.Errorf("read %d entries", len(terms))
+	}
+}
+
 func TestReadersRunBesideTheWriter(t *testing.T) {
 	log := open(t, disk.NewMem(1))
 	fill(t, log, 1)

@@ -3,6 +3,10 @@ package wal
 // cachedEntryOverheadBytes stands for what an entry costs in memory besides its data.
 const cachedEntryOverheadBytes = 128
 
+// mostCachedEntries keeps a quiet lane's small entries from filling the cache with history that nobody reads.
+// Each is an object to the collector, which would give the heap twice their size again.
+const mostCachedEntries = 1 << 15
+
 // tail caches a lane's newest entries, with no gaps.
 type tail struct {
 	entries []Entry
@@ -20,6 +24,9 @@ func (t *tail) add(e Entry) {
 	}
 	t.entries = append(t.entries, e)
 	t.bytes += cachedBytes(e)
+	if len(t.entries) > mostCachedEntries {
+		t.dropOldest()
+	}
 }
 
 func (t *tail) dropOldest() {

@@ -4,14 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -165,11 +164,8 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 	if job.State == reprisev1.JobState_JOB_STATE_FAILED {
 		s.host.options.note("Helper job %d failed, so its remaining steps run here: %.200s", id, job.Error)
 	}
-	if w.Record, err = record.Read(ctx, s.link.api, job, job.EndEpoch); isGone(err) {
-		s.host.options.note("The work of helper job %d has expired or been lost, so its steps run here.", id)
-		return w, nil
-	} else if err != nil {
-		return nil, err
+	if w.Record, err = record.Read(ctx, s.link.api, job, job.EndEpoch); err != nil {
+		return w, s.doWithout(ctx, id, err)
 	}
 	if h.differs(w.Record) {
 		s.host.options.note("Helper job %d is of no use, as variables that the mapped function reads have other values there. Get such values from a step.", id)
@@ -186,9 +182,12 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 	return w, nil
 }
 
-// isGone reports whether a job's log or file can never be read again.
-func isGone(err error) bool {
-	return connect.CodeOf(err) == connect.CodeFailedPrecondition || connect.CodeOf(err) == connect.CodeDataLoss
+// doWithout is for a helper's work that cannot be read, whether it is gone or only out of reach. The script can compute it itself.
+func (s *helpers) doWithout(ctx context.Context, id uint64, err error) error {
+	if ctx.Err() != nil || errors.Is(err, client.ErrRecovered) {
+		return err
+	}
+	return s.host.hear(&request{Entry: record.Entry{Op: opNote}, Name: fmt.Sprintf("The work of helper job %d cannot be read, so its steps run here: %v", id, err)})
 }
 
 // bring answers the look-up of a step that a helper has computed, and otherwise returns nil.
@@ -214,30 +213,43 @@ func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err
 		return nil, nil
 	}
 	if !asked.Takes {
-		if answer, err = h.work.AnswerOf(ctx, step); isGone(err) {
+		if answer, err = h.work.AnswerOf(ctx, step); err != nil {
+			return nil, s.doWithout(ctx, h.job, err)
+		} else if !json.Valid(answer) {
 			return nil, nil
-		} else if err != nil || !json.Valid(answer) {
-			return nil, err
 		}
 		return encode(map[string]json.RawMessage{"offer": answer}), nil
+	}
+	var requests []*request
+	for _, e := range append(slices.Clip(h.work.entries[asked.Name]), step) {
+		again := &request{Entry: *e}
+		if e == step {
+			*again = *asked
+		}
+		defer again.closeFile()
+		if err := s.fill(ctx, h.work.Record, e, again); err != nil {
+			return nil, s.doWithout(ctx, h.job, err)
+		}
+		requests = append(requests, again)
 	}
 	for _, line := range h.work.lines[asked.Name] {
 		s.host.reach(record.Place{Strand: line.Strand, Position: line.Position - 1})
 		s.host.Print(line.Stream, line.Strand, []byte(line.Text))
 		s.host.turn(line.Strand, line.Strand)
 	}
-	for _, e := range h.work.entries[asked.Name] {
-		if _, err := s.repeat(ctx, h.work.Record, e, &request{Entry: *e}); err != nil {
+	for _, again := range requests {
+		if answer, err = s.host.answer(ctx, again); err != nil {
 			return nil, err
 		}
+		asked.File = again.File
 	}
-	return s.repeat(ctx, h.work.Record, step, asked)
+	return answer, nil
 }
 
-// repeat makes a helper's request again, with what its entry holds.
-func (s *helpers) repeat(ctx context.Context, from *record.Record, e *record.Entry, asked *request) (_ []byte, err error) {
+// fill gives a helper's request what its entry holds, so that it can be made again.
+func (s *helpers) fill(ctx context.Context, from *record.Record, e *record.Entry, asked *request) (err error) {
 	if asked.Body, err = from.AnswerOf(ctx, e); err != nil {
-		return nil, err
+		return err
 	}
 	switch e.Op {
 	case record.OpEmit:
@@ -248,13 +260,9 @@ func (s *helpers) repeat(ctx context.Context, from *record.Record, e *record.Ent
 		asked.Name, asked.Body = e.File.Name, encode(e.File.Kind)
 	}
 	if err != nil || !json.Valid(asked.Body) {
-		return nil, errors.New("a helper's record cannot be understood")
+		return errors.New("a helper's record cannot be understood")
+	} else if e.File == nil {
+		return nil
 	}
-	if e.File != nil {
-		defer asked.closeFile()
-		if err := asked.spool(s.host.options.Hosted.Folder, func(to io.Writer) error { return from.Fetch(ctx, e.File.SHA256, to) }); err != nil {
-			return nil, err
-		}
-	}
-	return s.host.answer(ctx, asked)
+	return asked.spool(s.host.options.Hosted.Folder, func(to io.Writer) error { return from.Fetch(ctx, e.File.SHA256, to) })
 }

@@ -57,6 +57,11 @@ const (
 	opRaised  = "raised"
 	opExits   = "exits"
 	opChanges = "changes"
+	opNames   = "names"
+	opProcess = "process"
+	opWatch   = "watch"
+	opUses    = "uses"
+	opWatched = "watched"
 	opFetch   = "fetch"
 	opMap     = "map"
 	opHelped  = "helped"
@@ -118,7 +123,10 @@ type host struct {
 	// heldBack has a *request for each name whose latest save here is not logged.
 	heldBack sync.Map
 	inputs   *inputs
+	uses     uses
 	moving   *semaphore.Weighted
+	// ledger is set if a later start may find the script's files.
+	ledger string
 	// greet gets the script's environment.
 	greet func(record.Environment)
 	// changed says that the program is not the recorded one, so that its steps and emitted values are its own.
@@ -150,7 +158,7 @@ func newHost(r *record.Record, replies *batches, o Options, keep func([]record.L
 	return &host{
 		transcript: newTranscript(r.Output, o, keep), options: o, record: r, playback: newPlayback(r.Entries), batches: replies,
 		outputs: outputs{recorded: r.Outputs(), logged: map[string]record.File{}}, moving: semaphore.NewWeighted(filesAtOnce),
-		lastSaved: map[string]record.Entry{}, submitted: map[sessionKey][]int64{},
+		lastSaved: map[string]record.Entry{}, submitted: map[sessionKey][]int64{}, uses: uses{byStep: map[string][]json.RawMessage{}},
 	}
 }
 
@@ -210,7 +218,8 @@ func (h *host) setting() any {
 	}
 	return map[string]any{
 		"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format,
-		"compares_needs": h.record.Manifest.ComparesNeeds, "off": h.record.Manifest.Off, "resumes": len(h.record.Entries) > 0, "helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
+		"compares_needs": h.record.Manifest.ComparesNeeds, "off": h.record.Manifest.Off, "ledger": h.ledger, "reruns": h.act == nil,
+		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
 	}
 }
 
@@ -265,12 +274,23 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 		if asked.Strand == "" { // The main strand is never skipped, so its result needs no entry.
 			return given, h.hear(asked)
 		}
-	case opHello, opRaised, opExits, opNote:
+	case opHello, opRaised, opExits, opNote, opProcess:
 		return given, h.hear(asked)
 	case record.OpModule:
 		return given, h.load(ctx, asked)
 	case opChanges:
 		return given, h.inputs.release(asked.Name)
+	case opNames:
+		h.inputs.name(asked.Name)
+		return given, nil
+	case opWatch:
+		h.uses.begin(asked.Name)
+		return given, nil
+	case opUses:
+		h.uses.add(asked.Name, asked.Body)
+		return given, nil
+	case opWatched:
+		return response{Answer: encode(h.uses.end(asked.Name))}, nil
 	case opFetch:
 		return given, h.fetch(ctx, asked)
 	case opMap:
@@ -407,6 +427,10 @@ func (h *host) hear(asked *request) error {
 		return json.Unmarshal(asked.Body, &h.raised)
 	case opExits:
 		h.exits = asked.Has
+	case opProcess:
+		if h.act == nil {
+			h.outcome.processes = append(h.outcome.processes, asked.Has)
+		}
 	case opNote:
 		if text := fmt.Sprintf("%.500s", asked.Name); len(h.noted) < maxNotes && !slices.Contains(h.noted, text) {
 			h.noted = append(h.noted, text)

@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -31,6 +32,8 @@ type watchedFile struct {
 	record.File
 	// modified is the time that the file had when it was last seen to be the recorded one.
 	modified time.Time
+	// named says that the script has given its name to a program, which may move it or pack it.
+	named bool
 }
 
 func watchInputs(files []record.File, at site) *inputs {
@@ -43,7 +46,7 @@ func watchInputs(files []record.File, at site) *inputs {
 				in.names[path] = file.Name
 			}
 			if found, err := os.Stat(path); err == nil && file.Input {
-				in.watched[path] = &watchedFile{file, found.ModTime()}
+				in.watched[path] = &watchedFile{File: file, modified: found.ModTime()}
 			}
 		}
 	}
@@ -71,6 +74,18 @@ func (in *inputs) release(path string) error {
 	return nil
 }
 
+// name notes that the script gives a file or a folder to a program.
+func (in *inputs) name(path string) {
+	if in == nil {
+		return
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for each, file := range in.watched {
+		file.named = file.named || isWithin(each, path)
+	}
+}
+
 // check fails if the script may have read an input that is not the recorded one.
 func (in *inputs) check() error {
 	if in == nil {
@@ -88,7 +103,7 @@ func (in *inputs) check() error {
 
 func (file *watchedFile) check(path string) error {
 	found, err := os.Stat(path)
-	if err == nil && found.Size() == file.Size && found.ModTime().Equal(file.modified) {
+	if err == nil && found.Size() == file.Size && found.ModTime().Equal(file.modified) || file.named && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil || copyChecked(path, file.SHA256, io.Discard) != nil {
 		return changedError(file.Name)

@@ -2,6 +2,7 @@ package script
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -26,4 +27,48 @@ func tellsThePresent(text string, now time.Time) bool {
 		}
 	}
 	return true
+}
+
+var (
+	number = regexp.MustCompile(`\d+(?:\.\d+)?`)
+	// namedID matches the id of a process, a worker or an object, where the text says that it is one.
+	namedID = regexp.MustCompile(`(?i:\bpid)[ =:]+\d+|(?:PoolWorker|Process)-\d+|\bat 0x[0-9a-f]+>`)
+)
+
+// withoutIDs gives two sets of lines, by their keys, other keys that lack each number in whose place ours have only ids of processes.
+func withoutIDs(ours, theirs map[string]string, processes []int) (_, _ map[string]string) {
+	// A sandbox's ids are so small that they are as likely to be results.
+	const leastID = 300
+	type place struct {
+		shape string
+		index int
+	}
+	rekey := func(lines map[string]string, isID func(place, int) bool) map[string]string {
+		rekeyed := map[string]string{}
+		for key, text := range lines {
+			key = namedID.ReplaceAllLiteralString(key, "\x00")
+			at := place{shape: number.ReplaceAllLiteralString(key, "\x00")}
+			rekeyed[number.ReplaceAllStringFunc(key, func(digits string) string {
+				at.index++
+				if n, err := strconv.Atoi(digits); err == nil && isID(at, n) {
+					return "\x00"
+				}
+				return digits
+			})] = text
+		}
+		return rekeyed
+	}
+	hasID, hasLarge := map[place]bool{}, map[place]bool{}
+	noteLarge := func(at place, n int) bool {
+		hasLarge[at] = hasLarge[at] || n >= leastID
+		return false
+	}
+	rekey(theirs, noteLarge)
+	rekey(ours, func(at place, n int) bool {
+		soFar, met := hasID[at]
+		hasID[at] = (soFar || !met) && slices.Contains(processes, n)
+		return noteLarge(at, n)
+	})
+	isID := func(at place, _ int) bool { return hasID[at] && hasLarge[at] }
+	return rekey(ours, isID), rekey(theirs, isID)
 }

@@ -81,7 +81,7 @@ func (o *Outcome) differs(r *record.Record) string {
 var folders = regexp.MustCompile(`(?:^|\B)/(?:[^/\s"]+/)+`)
 
 // differsInStderr compares which lines there are, since a warning is given only once, wherever a start first meets it.
-// It passes over what is no result: times, folders, progress bars, a failure's traceback and the host's remarks.
+// It passes over what is no result: times, folders, ids of processes, progress bars, a failure's traceback and the host's remarks.
 func (o *Outcome) differsInStderr(r *record.Record) string {
 	homes := []string{o.folder + "/", "/"}
 	for _, each := range r.Environments {
@@ -92,6 +92,9 @@ func (o *Outcome) differsInStderr(r *record.Record) string {
 		texts := map[string]string{}
 		for _, line := range lines {
 			isTraceback := o.Error != "" && strings.HasPrefix(line.Text, "  ")
+			if isPools(line.Strand) { // A pool's worker complains if its script is killed.
+				continue
+			}
 			if text := strings.TrimSpace(line.Text); line.Stream == record.Stderr && text != "" && !isTraceback && !strings.Contains(strings.TrimSuffix(line.Text, "\r\n"), "\r") && !strings.HasPrefix(text, remarkPrefix) {
 				texts[withoutReadings(folders.ReplaceAllLiteralString(fromHome.Replace(text), "/"))] = text
 			}
@@ -99,6 +102,7 @@ func (o *Outcome) differsInStderr(r *record.Record) string {
 		return texts
 	}
 	ours, theirs := read(o.Output), read(r.Output)
+	ours, theirs = withoutIDs(ours, theirs, o.processes)
 	for _, key := range slices.Sorted(maps.Keys(ours)) {
 		if theirs[key] == "" {
 			return fmt.Sprintf("its standard error has the line %.200q, and the job's has not", ours[key])

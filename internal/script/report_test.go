@@ -23,3 +23,20 @@ func TestARerunComparesStandardErrorButForTimesAndFolders(t *testing.T) {
 		}
 	}
 }
+
+func TestARerunPassesOverProcessIDsAndIdleWorkersInStandardError(t *testing.T) {
+	linesOf := func(text string) []record.Line { return []record.Line{{Stream: record.Stderr, Text: text}} }
+	r := &record.Record{Job: &reprisev1.Job{}, End: new(record.End), Output: linesOf("[4711] found 3 of 500, pid=8\n")}
+	r.Output = append(r.Output, record.Line{Place: record.Place{Strand: "main/pool:worker.1"}, Stream: record.Stderr, Text: "BrokenPipeError\n"})
+	for text, differs := range map[string]bool{
+		"[9000] found 3 of 500, pid=9\n": false,
+		"[2] found 3 of 500, pid=8\n":    false,
+		"[9001] found 3 of 500, pid=8\n": true,
+		"[2] found 2 of 500, pid=8\n":    true,
+		"[9000] found 3 of 501, pid=8\n": true,
+	} {
+		if said := (&Outcome{Output: linesOf(text), processes: []int{2, 9000}}).differs(r); said != "" != differs {
+			t.Errorf("for %q, it says %q", text, said)
+		}
+	}
+}

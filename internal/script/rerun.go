@@ -44,8 +44,9 @@ type Outcome struct {
 	// Saved has the last file of each name, with those of steps that were read.
 	Saved map[string]record.File
 
-	// folder is where the script lay.
-	folder string
+	// folder is where the script lay, and processes has the ids of its own.
+	folder    string
+	processes []int
 }
 
 // Emitted is a value that a script passed to reprise.emit.

@@ -11,8 +11,12 @@ const poolMark = "/pool:"
 
 // isWorkers reports whether a request opens or closes a session for a pool's worker. How many do follows the machine and its timing.
 func isWorkers(e *record.Entry) bool {
-	last := e.Strand[max(strings.LastIndexByte(e.Strand, '/'), 0):]
-	return (e.Op == record.OpOpen || e.Op == record.OpClose) && strings.HasPrefix(last, poolMark)
+	return (e.Op == record.OpOpen || e.Op == record.OpClose) && isPools(e.Strand)
+}
+
+// isPools reports whether a strand is that of a pool's worker, outside its tasks.
+func isPools(strand string) bool {
+	return strings.HasPrefix(strand[max(strings.LastIndexByte(strand, '/'), 0):], poolMark)
 }
 
 // workersSessions has the hash of the request that opened each session of a pool's worker.

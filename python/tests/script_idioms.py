@@ -105,6 +105,9 @@ WORK = {
         "len(append_json('out/all.json', [PART, n]))",
         "pathlib.Path('large').write_text(f'{PART}{n}' * 600_000) + (n % 3 == 0 and len(open('large').read(n)))",
         "append('rows.csv', f'{PART},{n}\\n')",
+        "append('grown.csv', f'{PART},{n}\\n') + len(open('grown.csv').read())",
+        "append('part.csv', str(n)) and n % 2 and os.replace('part.csv', f'out/part {PART} {n}')",
+        "os.path.exists(name := f'out/once {n}') or pathlib.Path(name).write_text(str(PART))",
         "log.write(f'{n} ')",
         "pathlib.Path('out/last').write_text(f'{PART} {n}')",
         "reprise.save('checkpoint', [PART, n])",
@@ -131,6 +134,7 @@ _IN_TURN = ("pure", "draws", "changes", "client")
 WAYS = [
     Way("result = [work(n) for n in items]", _ALL, _IN_TURN),
     *[Way("result = [reprise.step(work)(n) for n in items]", _ALL, _IN_TURN)] * 3,
+    Way("result = [(reprise.step(work) if n % 2 else work)(n) for n in items]", _ALL, _IN_TURN),
     Way("result = reprise.step(lambda: [reprise.step(work)(n) for n in items])()", _ALL, _IN_TURN),
     Way("result = reprise.map(work, items, shares=3)", _ALL[:4], ("pure", "changes")),
     Way("result = reprise.map(lambda n: time.sleep(0.3) or work(n), items)", _ALL[:4], ("pure", "changes")),

@@ -260,3 +260,22 @@ def test_a_step_may_use_a_database_that_gives_text_as_bytes(scripts):
         print(reprise.step(lambda: database.execute("select 'a'").fetchone())())
     """)
     assert run.lines == ["(b'a',)"], run.stderr
+
+
+NAMED = """
+import logging, uuid
+logging.basicConfig()
+RUN, seen = uuid.uuid4(), []
+def main(pid):
+    @reprise.step
+    def read():
+        print(f"run {RUN.hex[:8]}"), logging.info("in %d", pid), seen.append(1)
+        return os.urandom(4).hex(), TAG
+    reprise.emit("reading", read()[0])
+main(os.getpid()), client.devices(), crash()
+"""
+
+
+@pytest.mark.parametrize("tag", ["None", pytest.param("RUN", marks=pytest.mark.known_bug("as RUN differs"))])
+def test_a_step_that_tells_a_name_which_does_not_repeat_is_skipped(scripts, tag):
+    assert len(scripts.to_the_end(NAMED.replace("TAG", tag))) == 2

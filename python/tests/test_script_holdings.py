@@ -1,7 +1,5 @@
 """Watching a script must not change what it does."""
 
-import pytest
-
 
 def test_a_step_leaves_dicts_as_plain_python_does(scripts):
     first, last = scripts.to_the_end("""
@@ -17,9 +15,8 @@ def test_a_step_leaves_dicts_as_plain_python_does(scripts):
     assert first.lines == last.lines == ["{'q0': 5000000} ['b', 'c', 'a']"]
 
 
-@pytest.mark.known_bug("it was not called back")
 def test_a_finished_future_calls_back_at_once_beside_another_callback(scripts):
-    first, _ = scripts.to_the_end("""
+    first, last = scripts.to_the_end("""
         import concurrent.futures, threading
         go, began, over, seen = threading.Event(), threading.Event(), threading.Event(), []
         with concurrent.futures.ThreadPoolExecutor(2) as pool:
@@ -28,4 +25,16 @@ def test_a_finished_future_calls_back_at_once_beside_another_callback(scripts):
             go.set(), began.wait(60), done.add_done_callback(seen.append), print(len(seen)), over.set()
         client.devices(), crash()
     """)
-    assert first.lines == ["1"], "it was not called back"
+    assert first.lines == last.lines == ["1"], "it was not called back"
+
+
+def test_a_callback_may_wait_for_another(scripts):
+    first, last = scripts.to_the_end("""
+        import concurrent.futures, threading
+        go, began, over = threading.Event(), threading.Event(), threading.Event()
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            pool.submit(go.wait).add_done_callback(lambda _: (began.set(), print(over.wait(20))))
+            pool.submit(began.wait).add_done_callback(lambda _: over.set()), go.set()
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines == ["True"]

@@ -91,3 +91,12 @@ def test_a_resume_that_misses_a_file_where_the_job_began_fails(scripts):
     scripts.write("client.devices(), crash(), open('mistyped')")
     first = finished(scripts.start(scripts.folder / "main.py", folder=scripts.notes))
     assert scripts.resume(first.job, folder=scripts.notes).state == "failed"
+
+
+def test_a_scripts_program_may_move_or_pack_its_inputs(scripts):
+    (scripts.folder / "data").mkdir()
+    for name in "a", "data/b":
+        (scripts.folder / name).write_text("1")
+    source = "os.system('mv a done; gzip data/*'); reprise.step(print)(os.listdir('data'), open('done').read())"
+    run = scripts.run(source, "--input=a", "--input=data")
+    assert (run.state, run.lines) == ("succeeded", ["['b.gz'] 1"]), run.stderr

@@ -1,6 +1,7 @@
 """Runs the callbacks of a pool's tasks in the recorded order, since what they append or sum depends on it."""
 
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -11,6 +12,8 @@ from .strands import entered, here
 _Call = Callable[..., Any]
 # A changed program may never submit the task whose callback the record has next.
 _PATIENCE_S = 30
+# The next callback begins beside one that takes longer, and may be waiting for it.
+_TURN_S = 0.5
 
 
 class _Turns:
@@ -18,21 +21,25 @@ class _Turns:
 
     def __init__(self, name: str) -> None:
         self._name, self._position = name, 0
-        self._lock = threading.Lock()
+        self._lock = threading.Condition()
         self._coming: set[str] = set()
         self._ready: dict[str, Callable[[], object]] = {}
-        self._is_open, self._is_serving, self._follows_record = True, False, True
+        self._attended: set[str] = set()
+        """Has those that wait in the threads in which Python would call them."""
+        self._is_open, self._follows_record, self._turn_ends = True, True, 0.0
         self._timer: threading.Timer | None = None
 
     def expect(self, name: str) -> None:
         with self._lock:
             self._coming.add(name)
 
-    def arrive(self, name: str, callback: Callable[[], object]) -> None:
+    def arrive(self, name: str, callback: Callable[[], object], *, is_awaited: bool = False) -> None:
+        """Unless it is awaited, a callback that comes before its turn is left to another thread."""
         with self._lock:
             self._coming.discard(name)
             self._ready[name] = callback
-        self._serve()
+            self._attended.add(name)
+        self._serve(name, is_awaited=is_awaited)
 
     def close(self) -> None:
         """The pool takes no more tasks."""
@@ -45,13 +52,14 @@ class _Turns:
             self._timer = None
         self._serve()
 
-    def _next(self) -> str | None:
+    def _next(self, own: str) -> str | None:
         place = self._name, self._position
+        free = own if own in self._ready else next(each for each in self._ready if each not in self._attended)
         name: str | None = host.ask("order", None, place).answer
         if self._timer:
             self._timer.cancel()
         if name is None:
-            host.ask("order", None, place, body=(name := next(iter(self._ready))))
+            host.ask("order", None, place, body=(name := free))
         elif name in self._coming and self._follows_record:
             return None
         elif name not in self._ready and self._is_open and self._follows_record:
@@ -60,22 +68,40 @@ class _Turns:
             self._timer.start()
             here.strand = outer
             return None
-        self._position += 1
-        return name if name in self._ready else next(iter(self._ready))
+        return name if name in self._ready else free
 
-    def _serve(self) -> None:
-        """Returns at once if another thread is at it."""
+    def _await_turn(self, own: str, is_awaited: bool) -> str | None:
+        self._lock.notify_all()
+        while own in self._ready or not self._ready.keys() <= self._attended:
+            if (rest := self._turn_ends - time.monotonic()) > 0:
+                self._lock.wait(rest)
+            elif (name := self._next(own)) and (name == own or name not in self._attended):
+                self._attended.discard(name)
+                self._position += 1
+                return name
+            elif is_awaited and own in self._ready:
+                self._lock.wait()
+            else:
+                break
+        self._attended.discard(own)
+        return None
+
+    def _serve(self, own: str = "", *, is_awaited: bool = False) -> None:
         while True:
             with self._lock:
-                if self._is_serving or not self._ready or (name := self._next()) is None:
+                if (name := self._await_turn(own, is_awaited)) is None:
                     return
-                callback, self._is_serving = self._ready.pop(name), True
+                callback = self._ready.pop(name)
+                self._turn_ends = ends = time.monotonic() + _TURN_S
             outer, _serving.turns = _serving.turns, self
             try:
                 with entered(name):
                     callback()
             finally:
-                _serving.turns, self._is_serving = outer, False
+                _serving.turns = outer
+                with self._lock:
+                    self._turn_ends = 0 if self._turn_ends == ends else self._turn_ends
+                    self._lock.notify_all()
 
 
 class _Serving(threading.local):
@@ -109,9 +135,19 @@ def _add_to_future(add: _Call, future: Any, fn: _Call) -> None:
         add(future, fn)
         return
     turns, name = _turns_of(future._turns), f"{future._strand}/callback:.{next(future._callbacks)}"
+    if (is_done := host.ask("order", None, place := (f"{name}/done:", 0)).answer) is None:
+        host.ask("order", None, place, body=(is_done := future.done()))
+    if is_done:
+        finished = threading.Event()
+        add(future, lambda _: finished.set())
+        is_done = finished.wait(_PATIENCE_S)
+    if is_done and _serving.turns is turns:  # It is a part of the callback that adds it.
+        with entered(name):
+            add(future, fn)
+        return
     turns.expect(name)
     # By then the future is done, so it calls back at once, and reports an exception in its own way.
-    add(future, lambda _: turns.arrive(name, lambda: add(future, fn)))
+    add(future, lambda _: turns.arrive(name, lambda: add(future, fn), is_awaited=is_done))
 
 
 def change_futures(module: Any) -> None:

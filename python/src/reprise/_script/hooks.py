@@ -1,6 +1,7 @@
 """Changes a module once it is imported, so that a script pays only for the libraries that it uses."""
 
 import functools
+import io
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -35,7 +36,7 @@ def when_imported(name: str, change: Callable[[Any], None]) -> None:
 
 
 class _Builtin:
-    """Stands for a function of ``os``, which a class can hold without making a method of it."""
+    """Stands for a function of ``os`` or ``io``, which a class can hold without making a method of it."""
 
     __qualname__: str
 
@@ -56,8 +57,8 @@ def wrap(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
     def function(*args: Any, **keywords: Any) -> Any:
         return wrapper(original, *args, **keywords)
 
-    wrapped: Any = _Builtin(wrapper, original) if owner is os else function
-    functools.update_wrapper(wrapped, original, updated=() if owner is os else functools.WRAPPER_UPDATES)
+    wrapped: Any = _Builtin(wrapper, original) if owner in (os, io) else function
+    functools.update_wrapper(wrapped, original, updated=() if owner in (os, io) else functools.WRAPPER_UPDATES)
     if isinstance(owner, ModuleType):  # Pickle looks for it there.
         wrapped.__module__ = owner.__name__
     setattr(owner, name, wrapped)

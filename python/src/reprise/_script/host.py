@@ -8,7 +8,7 @@ import socket
 import sys
 import tempfile
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from io import BufferedReader
@@ -66,6 +66,7 @@ class _Connections(PerProcess):
 
 
 _connections = _Connections()
+before_asking: list[Callable[[], None]] = []
 
 
 def tell(op: str, file: IO[bytes] | None = None, **fields: Any) -> Json:
@@ -97,6 +98,8 @@ def strand() -> Strand:
 
 def ask(op: str, what: object = None, place: tuple[str, int] | None = None, **fields: Any) -> Asked:
     """Makes the strand's next request. It is the recorded one if ``what`` is the same; the ``fields`` may differ."""
+    for call in before_asking:
+        call()
     name, position = place or (strand().name, strand().next("request"))
     text = "" if what is None else encode_json(what, allow_nan=True)
     identity: Json = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}

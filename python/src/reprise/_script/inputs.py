@@ -1,5 +1,6 @@
 """Tells the host which of the script's own modules Python loads, and which recorded files the script itself changes."""
 
+import glob
 import os
 import re
 import sys
@@ -9,15 +10,16 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from . import contents, host
+from . import contents, host, ledger
 from .hooks import when_imported, wrap
-from .writes import EVENTS, changed_by, command_of, listen
+from .writes import EVENTS, changed_by, command_of, is_repeated, listen
 
 # In a command line, a file that the program writes follows one of these.
 _BEFORE_OUTPUT = re.compile(r">+|-o|--out(put)?|of|tee")
 _HDF5_MODES = dict.fromkeys(("a", "r+"), os.O_RDWR) | dict.fromkeys(("w", "w-", "x"), os.O_RDWR | os.O_TRUNC)
 
 _released: set[str] = set()
+_named: set[str] = set()
 
 
 def _load(create: Callable[..., Any], loader: Any, spec: Any) -> Any:
@@ -45,6 +47,12 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
         if path.isprintable() and path not in _released:
             _released.add(path)
             host.tell("changes", name=path)
+    folder = os.fsdecode(args[2] or "") if event == "subprocess.Popen" else ""
+    for word in command_of(event, args):
+        for name in glob.glob(word, root_dir=folder) if word.isprintable() else ():  # noqa: PTH207
+            if (path := os.path.realpath(Path(folder, name))).isprintable() and path not in _named:
+                _named.add(path)
+                host.tell("names", name=path)
 
 
 def _open_hdf5(
@@ -61,5 +69,6 @@ def install() -> None:
         wrap(loader, "create_module", _load)
     if host.SETTING.get("watches_inputs"):
         sys.addaudithook(_audit)
-    if host.SETTING.get("resumes"):
+    if ledger.NAME:
         listen()
+        ledger.count_additions(is_repeated)

@@ -13,8 +13,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from . import contents, host
+from . import contents, host, ledger
 from .hooks import wrap
+from .versions import looking
 from .writes import EVENTS, command_of
 
 # These say where a process runs, and for whom.
@@ -75,7 +76,7 @@ def _look(thing: str) -> str:
             case "variable":
                 found = vars(os.environ)["_data"].get(os.fsencode(name))
             case "folder":
-                found = sorted(set(_listdir(path)) - {"__pycache__"})
+                found = sorted(set(_listdir(path)) - {"__pycache__", ledger.NAME})
             case _:
                 status = _stat(path)
                 found = status.st_size if stat.S_ISREG(status.st_mode) else "no file"
@@ -117,7 +118,7 @@ def _note(thing: str) -> None:
 
 
 def _note_path(kind: str, given: object) -> None:
-    if not _watches or not isinstance(given, str | bytes | os.PathLike):
+    if not _watches or looking.is_on or not isinstance(given, str | bytes | os.PathLike):
         return
     path = os.fsdecode(given)
     whole = os.path.abspath(path)  # noqa: PTH100

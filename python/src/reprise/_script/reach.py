@@ -17,7 +17,7 @@ from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from . import generators, host
+from . import generators, host, printed
 from .contents import contents, portable, symbols
 from .fingerprints import is_instance, is_own_module
 
@@ -86,6 +86,7 @@ class Reach:
         self._pending += ((f"{ARGUMENT}{name}", each, None) for name, each in given)
         self._pending.append((_CODE if type(function) is FunctionType else "self", function, None))
         self._variables: set[tuple[int, str]] = set()
+        self._used: set[tuple[int, str]] = set()
         self._seen: dict[int, tuple[bytes, Any]] = {}
         while self._pending:
             self._part, value, owner = self._pending.popleft()
@@ -96,8 +97,14 @@ class Reach:
             self._met = 0
             self.parts[self._part] = _hash(self.parts.get(self._part, "").encode(), self._walk(value)).hex()[:20]
         self._seen.clear()
+        self.printed = {part for part, (owner, name) in self.owners.items() if (id(owner), name) not in self._used}
+        """Has the parts that the call only prints."""
+        if self.words & {"stdout", "redirect_stdout", "redirect_stderr"}:
+            self.printed.clear()
 
-    def _variable(self, owner: object, owner_name: str, name: str, value: Any) -> None:
+    def _variable(self, owner: object, owner_name: str, name: str, value: Any, *, is_used: bool = True) -> None:
+        if is_used:
+            self._used.add((id(owner), name))
         if (id(owner), name) not in self._variables:
             self._variables.add((id(owner), name))
             part = _CODE if issubclass(type(value), _CODE_TYPES) else f"{owner_name}.{name}"
@@ -233,7 +240,8 @@ class Reach:
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             with suppress(ValueError):  # It has no value yet.
                 if not is_own or name not in _read(code).starts:
-                    self._variable(cell, code.co_name, name, cell.cell_contents)
+                    is_used = not is_own or name in _read(code).used
+                    self._variable(cell, code.co_name, name, cell.cell_contents, is_used=is_used)
         found += [function.__defaults__, function.__kwdefaults__]
         if not is_own:
             return found
@@ -244,12 +252,12 @@ class Reach:
         if unbounded := reading.words & _UNBOUNDED_WORDS:
             self.hidden = self.hidden or f"what {min(unbounded)} gives"
         for chain in reading.chains:
-            self._follow(scope, chain)
+            self._follow(scope, chain, is_used=chain[0] in reading.used)
         for name in reading.imports:
             self._imported(name, scope, reading.words)
         return [*found, reading.digest]
 
-    def _follow(self, scope: dict[str, Any], chain: tuple[str, ...]) -> None:
+    def _follow(self, scope: dict[str, Any], chain: tuple[str, ...], *, is_used: bool) -> None:
         """Takes the variable that is meant by a name such as ``lab.settings.scale.real``."""
         if chain[:2] in _UNBOUNDED:
             self.hidden = self.hidden or f"what {'.'.join(chain[:2])} gives"
@@ -261,7 +269,7 @@ class Reach:
                 scope = vars(value)
                 continue
             if n == 1 or is_own_module(owner):
-                self._variable(scope, owner, name, value)
+                self._variable(scope, owner, name, value, is_used=is_used)
             else:
                 self.borrowed[f"{owner}.{name}"] = value
             return
@@ -319,6 +327,8 @@ class _Reading:
         self.chains: list[tuple[str, ...]] = []
         """Has each global name with the attributes that follow it."""
         self.imports: list[str] = []
+        self.used: set[str] = set()
+        """Has the names with which it does more than print."""
         self._mentions: dict[str, set[bool]] = {}
         self.digest = self._take(code)
         self.starts = {name for name, each in self._mentions.items() if each == {True}}
@@ -328,6 +338,9 @@ class _Reading:
         steps, in_chain = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"], False
         self.words |= {each.argval for each in steps if isinstance(each.argval, str)}
         for n, each in enumerate(steps):
+            where = (each.positions.lineno, each.positions.col_offset) if each.positions else ()
+            if isinstance(each.argval, str) and (each.argval, *where) not in printed.mentions(code.co_filename):
+                self.used.add(each.argval)
             if each.opname.endswith("_DEREF"):
                 self._mentions.setdefault(each.argval, set()).add(_is_start(steps, n))
             if each.opname == "LOAD_GLOBAL" and _is_start(steps, n):

@@ -42,7 +42,8 @@ def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[s
         host.tell("note", name=f"Step {call.name} runs again, as {name} is not as it left it.")
     if name or not call.repeats_changes(saved.answer):
         return call.compute(saved, saved.answer.get("wrote", ()))
-    return call.take(call.ask(takes=True))
+    saved = call.ask(takes=True)
+    return call.take(saved) if saved.answer else call.compute()  # A helper's files may be out of reach.
 
 
 class _Call:
@@ -97,7 +98,7 @@ class _Call:
 
     def differs_from_recorded(self, saved: Json) -> str:
         """What a failed call has itself changed, such as a count of tries, does not make it another call."""
-        return self._differs(saved, saved.get("changed", ()) if "raised" in saved else ())
+        return self._differs(saved, self._reach.printed.union(saved.get("changed", ()) if "raised" in saved else ()))
 
     def differs_from_helpers(self, saved: Json) -> str:
         if "raised" in saved:
@@ -122,8 +123,8 @@ class _Call:
         changed, parts = saved.get("changed", {}), self._reach.parts
         if all(parts.get(key) == last for key, last in changed.items()):
             return True
-        is_same = "put" in saved and parts == saved["parts"] and threading.active_count() == 1
-        return is_same and changes.repeat(self._reach, saved["put"], parts | changed)
+        is_same = "put" in saved and _changes(saved["parts"], parts).keys() <= self._reach.printed
+        return is_same and threading.active_count() == 1 and changes.repeat(self._reach, saved["put"], parts | changed)
 
     def take(self, saved: host.Asked, *, has_run: bool = False) -> Any:
         if saved.stored is None:

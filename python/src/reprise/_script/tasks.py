@@ -25,6 +25,7 @@ from . import (
     switches,
     transpiling,
     workers,
+    writes,
 )
 from .hooks import when_imported, wrap
 from .strands import POOL, Strand, entered, here
@@ -45,6 +46,8 @@ class _Task:
 
     def __call__(self, /, *args: Any, **keywords: Any) -> Any:
         install()
+        if os.getpid() != self.pid and host.FORMAT >= 3:
+            writes.listen()
         with entered(self.strand, self.line, is_task=self.is_pools):
             if os.getpid() != self.pid and self.has_rivals:
                 workers.begin_task(self.strand, self.call)
@@ -193,12 +196,19 @@ def _fork(fork: Callable[[], int]) -> int:
     return pid
 
 
+def _tell_process() -> None:
+    host.tell("process", has=os.getpid())
+
+
 @cache
 def install() -> None:
     """Prepares a process of a script."""
     # Ctrl-C is a crash. As an exception, it would make the script ask for things that its resume does not.
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGINT, signal.SIG_DFL)
+    if host.SETTING.get("reruns"):
+        _tell_process()
+        os.register_at_fork(after_in_child=_tell_process)
     output.install()
     chance.install()
     finishing.install()

@@ -1,23 +1,21 @@
 """Follows the files that a step writes in the script's folders, so that a resume which skips it has them too."""
 
-import hashlib
 import os
 import re
+import shutil
 import stat
 import sys
-import threading
-import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache, lru_cache
-from io import BufferedReader
+from functools import cache
 from pathlib import Path
 from typing import IO, Any, Literal
 
 from .._wire import Json
-from . import contents, host
+from . import contents, host, ledger, undo
 from .hooks import wrap
-from .strands import MAIN, here
+from .strands import MAIN, Strand, here
+from .versions import BEGAN, FOLDER, GONE, OF_FOLDERS, Version, looking, read, state_of, unwatched, version_of
 
 # A step's result keeps so much of what it wrote. Without the rest, it runs again.
 _MAX_KEPT_BYTES = 1 << 20
@@ -29,43 +27,15 @@ EVENTS = {*_CHANGES, *_STARTS}
 # These may look at a file without naming it.
 _ANY_USE = {*_STARTS, "os.fork", "os.posix_spawn", "os.listdir", "os.scandir"}
 # Two runs of a step that leave the same file may differ in these.
-_APART = {"at": None, "id": None, "updates": None, "base": None}
-_FOLDER, _GONE = "folder", "gone"
-# A file system's clock may lag by a tick.
-_TICK_NS = 10_000_000
-_BEGAN = time.time_ns() - _TICK_NS
+_APART = {"at": None, "id": None, "updates": None, "mark": None}
 
 _watches: list["Watch"] = []
-_found: dict[Path, int] = {}
-"""Has the time at which each file had last been changed when this start began, or -1 if this start has made it."""
-_origins: dict[str, str] = {}
 _unread: dict[Path, str] = {}
 """Has the id of each version of a file that a step has written and not kept, until something looks at it."""
-_bases: dict[Path, str] = {}
-"""Has the mark of each file that a step has written anew. The next step that builds on the file records it."""
-_ahead: set[Path] = set()
-"""Has the files that the script had already rewritten since a skipped step added to them."""
-_put: dict[Path, object] = {}
-"""Has the version of each file whose whole content this start has put back."""
-
-
-class _Looking(threading.local):
-    is_on = False
-    """Says that what the thread opens is this module's own doing."""
-
-
-_looking = _Looking()
-
-
-@contextmanager
-def _opened(path: Path, start: int | None) -> Iterator[BufferedReader]:
-    _looking.is_on = True
-    try:
-        with path.open("rb") as file:
-            file.seek(start or 0)
-            yield file
-    finally:
-        _looking.is_on = False
+_doubted: dict[Path, Version | None] = {}
+"""Has the version of each file that was ahead when something began that may replace it."""
+_left: dict[Path, str] = {}
+"""Has each file's state after the last step of this start that changed it."""
 
 
 def changed_by(event: str, args: tuple[Any, ...]) -> list[str]:
@@ -85,68 +55,42 @@ def command_of(event: str, args: tuple[Any, ...]) -> list[str]:
     return re.findall(r"[^\s=<>|&;'\"]+|>+|[|&;]", " ".join(map(os.fsdecode, words)))
 
 
-def _version(path: Path) -> tuple[int, ...] | None:
-    """Begins with the size."""
-    with suppress(OSError, ValueError):
-        found = path.lstat()
-        return () if stat.S_ISDIR(found.st_mode) else (found.st_size, found.st_ino, found.st_mtime_ns, found.st_mode)
-    return None
-
-
-def _state(path: Path, start: int | None, size: int) -> str:
-    """Describes a path, or if there is a start, so many bytes from there."""
-    if not (version := _version(path)):
-        return _GONE if version is None else _FOLDER
-    with suppress(OSError):
-        if stat.S_ISREG(version[-1]):
-            hash_of = _hash if version[2] < _BEGAN else _hash.__wrapped__
-            return hash_of(path, start, 0 if start is None else size, version)
-    return "other"
-
-
-@lru_cache(64)
-def _hash(path: Path, start: int | None, size: int, _version: object) -> str:
-    with _opened(path, start) as file:
-        whole = hashlib.file_digest(file, "sha256") if start is None else hashlib.sha256(file.read(size))
-    return whole.hexdigest()[:20]
-
-
 class Watch:
     def __init__(self, strand: str, additions: list[Json]) -> None:
         """The ``additions`` are what the step appended when it ran before, and its files still have."""
         self.strand, self._additions = strand + "/", additions
-        self._before: dict[Path, tuple[int, tuple[int, ...] | None]] = {}
+        self._before: dict[Path, tuple[int, Version | None]] = {}
         """Has the number of each path's home, and its version."""
         self._rewritten: set[Path] = set()
         self._opened: set[Path] = set()
         self._updated: set[Path] = set()
         """Has those whose new content may build on the old."""
 
-    def note(self, given: str, how: str) -> None:
+    def note(self, given: str | Path, how: str, before: Version | None) -> None:
         """The step ``reads`` it, ``opens`` it anew, ``appends`` to it, ``updates`` it, or may ``change`` it anyhow."""
-        path = Path(os.path.abspath(given))  # noqa: PTH100
+        path = _absolute(given)
         if how in ("reads", "updates") and path not in self._opened:
             self._updated.add(path)
-        homes = [n for n, home in enumerate(contents.homes) if how != "reads" and path.is_relative_to(home)]
-        if not homes:
+        if how == "reads" or not (homes := ledger.homes_of(path)):
             return
         home = max(homes, key=lambda n: len(contents.homes[n])) if Path(given).is_absolute() else homes[-1]
-        # Libraries keep caches and credentials in hidden folders.
-        if not any(each.startswith((".", "__pycache__")) for each in path.relative_to(contents.homes[home]).parts):
-            self._before.setdefault(path, (home, _version(path)))
-            if how != "appends":
-                self._rewritten.add(path)
-            if how == "opens":
-                self._opened.add(path)
+        self._before.setdefault(path, (home, before))
+        if how != "appends":
+            self._rewritten.add(path)
+        if how == "opens":
+            self._opened.add(path)
+
+    def __contains__(self, path: Path) -> bool:
+        return path in self._before
 
     def _changed(self) -> Iterator[tuple[int, Path, int | None]]:
         """Yields each path with its home, and where an addition to it starts."""
         found = dict(self._before)
         for path, (home, before) in self._before.items():
-            if before is None and _version(path) == ():
+            if before is None and version_of(path) == OF_FOLDERS:
                 found |= {each: (home, None) for each in path.rglob("*") if each not in found}
         for path, (home, before) in sorted(found.items()):
-            if (now := _version(path)) != before or (now and path in self._opened):
+            if (now := version_of(path)) != before or (now and now.is_file and path in self._opened):
                 appends = now and path in self._before and path not in self._rewritten
                 yield home, path, (before or [0])[0] if appends else None
 
@@ -154,24 +98,25 @@ class Watch:
         """Returns each change, and the content of those that are ``kept``. Others' additions would mix with its own."""
         changes, kept, room = [], [], _MAX_KEPT_BYTES
         for home, path, start in self._changed():
-            version = _version(path)
-            size, mode = (version[0] - (start or 0), version[-1]) if version else (0, 0)
+            size, _, at, mode = version_of(path) or OF_FOLDERS
+            size -= start or 0
             name = os.fsencode(path.relative_to(contents.homes[home])).decode("latin-1")
             change: Json = {"home": home, "name": name, "start": start, "size": size, "mode": mode}
-            change |= {"state": _state(path, start, size), "at": version[2] if version else time.time_ns() - _TICK_NS}
+            change |= {"state": state_of(path, start, size), "at": at}
             change |= {"updates": True} if path in self._updated else {}
-            if path in _bases and (start or path in self._updated):
-                change["base"] = _bases[path]
             with suppress(OSError):
-                if change["state"] == _FOLDER:
+                if change["state"] == FOLDER:
                     kept.append(b"")
                     change["kept"] = True
                 elif stat.S_ISREG(mode) and 0 <= size <= room and (is_alone or start is None):
-                    with _opened(path, start) as file:
-                        kept.append(file.read(size))
+                    kept.append(read(path, start, size))
                     change["kept"], room = True, room - size
             if is_alone and start is None and stat.S_ISREG(mode) and "kept" not in change:
                 change["id"] = host.digest(f"{self.strand} {name} {change['state']}").hex()[:20]
+            if start is not None or path in self._updated:
+                if "kept" not in change:
+                    change["mark"] = host.digest(f"{self.strand} {name}").hex()[:20]
+                ledger.write(path, "built", change.get("mark", ""))
             changes.append(self._once(change, path) if is_alone and start else change)
             _follow(change)
         return changes, kept
@@ -191,14 +136,18 @@ def watched(strand: str, logs: Iterable[IO[Any]], databases: Iterable[str], wrot
     listen()
     watch = Watch(strand, [each for each in wrote if each["start"] is not None and _is_there(each)])
     for file in logs:
-        watch.note(file.name, "appends")
+        watch.note(file.name, "appends", version_of(Path(file.name)))
     for path in databases:
-        watch.note(path, "updates")
+        watch.note(path, "updates", version_of(Path(path)))
     _watches.append(watch)
+    host.tell("watch", name=strand)
     try:
         yield watch
     finally:
         _watches.remove(watch)
+        uses = host.tell("watched", name=strand).get("answer") or ()
+        for given, how, before in sorted(uses, key=lambda use: use[2] or []):  # The least is from before any addition.
+            watch.note(os.fsdecode(given.encode("latin-1")), how, before and Version(*before))
 
 
 def are_alike(changes: Iterable[Json], others: Iterable[Json]) -> bool:
@@ -210,55 +159,36 @@ def _path_of(change: Json) -> Path:
 
 
 def _is_there(change: Json) -> bool:
-    return bool(_state(_path_of(change), change["start"], change["size"]) == change["state"])
+    return bool(state_of(_path_of(change), change["start"], change["size"]) == change["state"])
 
 
-def _origin(state: str) -> str:
-    """Says whether a file's content is that of an ``input``, or what a recorded ``step`` left."""
-    if state not in _origins:
-        _origins[state] = host.tell("origin", name=state)["answer"]
-    return _origins[state]
-
-
-def _is_left_over(path: Path, since: int) -> bool:
-    """Says whether a file had been changed at that time or later when this start began, and has not been made anew."""
-    if path not in _found:
-        version = _version(path)
-        is_old = version and version[2] < _BEGAN and stat.S_ISREG(version[-1])
-        _found[path] = version[2] if version and is_old and _origin(_state(path, None, 0)) != "input" else -1
-    return _found[path] >= since
-
-
-def _mark(change: Json) -> str:
-    return host.digest(f"{change['name']} {change['state']}").hex()[:20]
-
-
-def _is_built_on(change: Json) -> bool:
-    """Says whether a later step has added to the file, or updated one that is too large to put back."""
-    begins_so = _state(_path_of(change), 0, change["size"]) == change["state"] if change.get("kept") else True
-    return begins_so and _origin(_mark(change)) == "step"
+def _is_ahead(path: Path) -> bool:
+    if path in undo.ahead and (not (now := version_of(path)) or _doubted.pop(path, now) != now):
+        undo.ahead.discard(path)
+    return path in undo.ahead
 
 
 def _remedy(change: Json) -> Literal["none", "restore", "run"]:
     """Says what a file needs if its step is to be skipped. Nothing is overwritten that may be another job's work."""
-    path, start, is_kept = _path_of(change), change["start"], change.get("kept")
-    if "id" in change and _superseded(change["id"]):
+    path, is_whole, is_kept = _path_of(change), change["start"] is None, change.get("kept")
+    if ("id" in change and _superseded(change["id"])) or _is_there(change):
         return "none"
-    if (state := _state(path, start, change["size"])) == change["state"]:
-        return "none"
-    version = _version(path)
-    is_put = bool(version) and _put.get(path) == version
-    if change["state"] == _GONE and version:
-        return "restore" if is_put else "none" if _is_left_over(path, change["at"]) else "run"
-    if start is not None and version and _is_left_over(path, change["at"]) and (path in _ahead or version[0] != start):
-        _ahead.add(path)
-        return "none"
-    if start is not None or state in (_GONE, _FOLDER) or not stat.S_ISREG(change["mode"]):
-        return "restore" if is_kept else "run"
-    is_later, updates = _is_left_over(path, change["at"]), change.get("updates")
-    if is_kept and (is_put or not (is_later or updates) or _origin(state) == "step"):
+    if _is_ahead(path):
+        return "restore" if is_whole and is_kept and _is_in_record(path) else "none"
+    can_restore = is_kept or (is_whole and undo.aside_with(path, change["state"]))
+    if not is_whole or not (now := version_of(path)):
+        return "restore" if can_restore else "run"
+    if path in undo.own or (state := state_of(path)) == _left.get(path) or undo.origin(state) == "input":
+        return "restore" if now.is_file and (can_restore or change["state"] == GONE) else "run"
+    is_later = change["at"] <= now.changed_ns < BEGAN
+    if is_kept and (_is_in_record(path) or (now.is_file and not is_later and not change.get("updates"))):
         return "restore"
-    return "none" if is_later and (updates or _is_built_on(change)) else "run"
+    return "none" if is_later and change.get("updates") else "run"
+
+
+def _is_in_record(path: Path) -> bool:
+    now = version_of(path)
+    return bool(now and now.is_file and now.size <= _MAX_KEPT_BYTES and undo.origin(state_of(path)) == "step")
 
 
 def _superseded(version: str, **answer: bool) -> bool:
@@ -267,19 +197,16 @@ def _superseded(version: str, **answer: bool) -> bool:
 
 
 def _follow(change: Json) -> None:
-    _origins.setdefault(change["state"], "step")
     _unread.pop(path := _path_of(change), None)
-    _bases.pop(path, None)
-    if change["start"] is None and stat.S_ISREG(change["mode"]) and not change.get("updates"):
-        _bases[path] = _mark(change)
+    _left[path] = change["state"]
     if "id" in change:
         _listen_to_probes()
         _unread[path] = change["id"]
 
 
 def _probe(probe: Callable[..., Any], path: Any, *args: Any, **keywords: Any) -> Any:
-    if _unread and isinstance(path, str | bytes | os.PathLike):
-        _unread.pop(Path(os.path.abspath(os.fsdecode(path))), None)  # noqa: PTH100
+    if _unread and not looking.is_on and isinstance(path, str | bytes | os.PathLike):
+        _unread.pop(_absolute(os.fsdecode(path)), None)
     return probe(path, *args, **keywords)
 
 
@@ -299,53 +226,106 @@ def restore(changes: Iterable[Json], kept: Iterable[bytes]) -> None:
     contents_kept = iter(kept)
     for change in changes:
         content, path = next(contents_kept) if change.get("kept") else b"", _path_of(change)
-        if (remedy := _remedy(change)) == "restore" and change["state"] == _GONE:
+        if (remedy := _remedy(change)) == "restore" and change["state"] == GONE:
             path.unlink()
         elif remedy == "restore":
-            (path if change["state"] == _FOLDER else path.parent).mkdir(parents=True, exist_ok=True)
-            if change["state"] != _FOLDER:
-                before = _version(path)
+            (path if change["state"] == FOLDER else path.parent).mkdir(parents=True, exist_ok=True)
+            if not change.get("kept") and (aside := undo.aside_with(path, change["state"])):
+                _note(path, "opens")
+                with unwatched():
+                    shutil.move(aside, path)
+            elif change["state"] != FOLDER:
+                if change["start"] and not version_of(path):  # The script takes its header for written.
+                    content = undo.start_of(path, change["start"]) + content
                 with path.open("wb" if change["start"] is None else "ab") as file:
                     file.write(content)
-                path.chmod(stat.S_IMODE(change["mode"]) | stat.S_IWUSR)
-                _found[path] = -1
-                if change["start"] is None or not (before and before[0]) or _put.get(path) == before:
-                    _put[path] = _version(path)
+                if stat.S_IMODE(path.stat().st_mode) != (mode := stat.S_IMODE(change["mode"]) | stat.S_IWUSR):
+                    path.chmod(mode)
         _follow(change)
 
 
 def _use_of(event: str, args: tuple[Any, ...]) -> str:
     if event != "open":
-        return "updates" if event == "sqlite3.connect" else "change"
+        return "updates" if event == "sqlite3.connect" else "names" if event in _STARTS else "change"
     if not args[2] & (os.O_WRONLY | os.O_RDWR | os.O_CREAT):
         return "reads"
-    return "appends" if args[2] & os.O_APPEND else "opens" if args[2] & (os.O_TRUNC | os.O_EXCL) else "updates"
+    if args[2] & os.O_EXCL:
+        return "names"
+    return "appends" if args[2] & os.O_APPEND else "opens" if args[2] & os.O_TRUNC else "updates"
+
+
+def is_repeated(path: Path) -> bool:
+    """Says whether a resume would make a change again. A thread or a process may work for a step unbeknown to it."""
+    if os.getpid() != ledger.script_pid:
+        return bool(here.strand and here.strand.is_task and path in here.strand.files)
+    watches = _watches.copy()
+    return not watches or any(path in each for each in watches)
+
+
+def _absolute(given: str | Path) -> Path:
+    return Path(os.path.abspath(given))  # noqa: PTH100
+
+
+def _pass_on(strand: Strand, given: str | Path, use: str, before: Version | None) -> None:
+    """Tells the steps for which another process has started a strand."""
+    if use not in (uses := strand.files.setdefault(_absolute(given), [])):
+        uses.append(use)
+        for each in uses if use != "reads" else ():
+            host.tell("uses", name=strand.name, body=[os.fsencode(given).decode("latin-1"), each, before and [*before]])
+
+
+def _note(given: str | Path, use: str) -> None:
+    if not ledger.homes_of(path := _absolute(given)):
+        return
+    before = version_of(path)
+    for watch in _watches.copy():
+        if here.strand and f"{here.strand.name}/".startswith(watch.strand):
+            watch.note(given, use, before)
+    if here.strand and os.getpid() != ledger.script_pid:
+        _pass_on(here.strand, given, use, before)
+    if use == "reads" or before == OF_FOLDERS:
+        return
+    if _is_ahead(path) and use == "opens":
+        undo.ahead.discard(path)
+    elif path in undo.ahead and use in ("change", "names"):
+        _doubted[path] = before
+    elif path not in undo.shared and (use == "opens" or (use == "appends" and not before)):
+        undo.own.add(path)
+    ledger.note(path, use)
+    if not is_repeated(path):
+        ledger.write(path, "stays")
+    elif _watches:
+        ledger.write(path, "step")
 
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
     if event in _ANY_USE:
         _unread.clear()
-    if event not in EVENTS or _looking.is_on:
+    if event not in EVENTS or looking.is_on:
         return
     how, paths = _use_of(event, args), changed_by(event, args) or command_of(event, args)
-    if how == "reads" and (_watches or _unread) and isinstance(args[0], str | bytes | os.PathLike):
+    if (
+        how == "reads"
+        and (_watches or _unread or os.getpid() != ledger.script_pid)
+        and isinstance(args[0], str | bytes | os.PathLike)
+    ):
         paths = [os.fsdecode(args[0])]
-    watches = [each for each in _watches if here.strand and f"{here.strand.name}/".startswith(each.strand)]
-    for before, given in zip(["", *paths], paths, strict=False):
-        with suppress(OSError, ValueError):  # The call itself says what is wrong with it.
-            path, use = Path(os.path.abspath(given)), "appends" if before == ">>" else how  # noqa: PTH100
+    uses = [{">>": "appends", ">": "opens"}.get(before, how) for before in ["", *paths]]
+    with suppress(OSError, ValueError):  # The call itself says what is wrong with it.
+        for given, use in zip(paths, uses, strict=False):
             is_replaced = use == "opens" or (event == "os.rename" and given != paths[0])
-            if (version := _unread.pop(path, None)) and is_replaced and here.strand and not host.SETTING["helps"]:
+            version = _unread.pop(_absolute(given), None)
+            if version and is_replaced and here.strand and not host.SETTING["helps"]:
                 _superseded(version, body=True)
-            if host.SETTING["resumes"] and use == "updates":
-                _is_left_over(path, 0)  # It is about to get another time.
-            elif host.SETTING["resumes"] and use in ("opens", "change"):
-                _found[path] = -1
-            for watch in watches:
-                watch.note(given, use)
+        for given, use in zip(paths, uses, strict=False):
+            _note(given, use)
+        if event == "os.rename" and len(paths) == 2:
+            ledger.note_move(*map(_absolute, paths))
+        elif event == "sqlite3.connect" and paths:  # Others may be connected to it.
+            ledger.write(_absolute(paths[0]), "stays")
 
 
 @cache
 def listen() -> None:
-    """A job's first start waits with it for the first step, since a hook slows all code a little."""
+    """Without a ledger it waits for the first step, since a hook slows all code a little."""
     sys.addaudithook(_audit)

@@ -1,0 +1,139 @@
+"""Lists, in each of a script's folders, what the job does to the files there, so that a resume can take it back.
+
+A line has a file's name, one of these words, and its details:
+
+- ``appends``, ``updates``, ``opens``, ``change`` or ``names``: the job is about to use it so. It has its version, and
+  the time until which a change is taken for the job's;
+- ``adds``: the job is about to append so many bytes;
+- ``left``: its version once the job has gone on to something else;
+- ``from``: the name of the file that is about to be renamed to it;
+- ``step``: a step is the one that uses it;
+- ``built``: a step has built on it. Unless the step's entry keeps the change, it has a mark that is in that entry;
+- ``stays``: it changes in a way that a resume may not repeat;
+- ``aside``: where a resume has put its content, from which offset, and whether the job had appended any of that;
+- ``undone``: it is as the job found it.
+"""
+
+import builtins
+import io
+import json
+import os
+import shutil
+import sys
+import time
+import weakref
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from . import contents, host
+from .hooks import wrap
+from .versions import Version, unwatched, version_of
+
+NAME: str = host.SETTING.get("ledger", "")
+"""That of the ledger's folder. It is empty where no later start will find the files."""
+# These are as in internal/script/folder.go.
+LINES, FOUND = "lines", "found"
+# A larger file is not copied before the job changes it.
+_MAX_COPIED_BYTES = 1 << 20
+# A file that changes later than this after the job has opened it may have another's work.
+_WRITING_NS = 5_000_000_000
+
+script_pid = 0
+"""That of the script's first process."""
+_unsettled: set[Path] = set()
+_made: dict[Path, bool] = {}
+_copied: set[Path] = set()
+
+
+def homes_of(path: Path) -> list[int]:
+    """Numbers the script's folders that have a path. Libraries keep caches and credentials in hidden folders."""
+    within = ((n, path.relative_to(home).parts) for n, home in enumerate(contents.homes) if path.is_relative_to(home))
+    return [n for n, parts in within if not any(each.startswith((".", "__pycache__")) for each in parts)]
+
+
+def _home_of(path: Path) -> str:
+    return max((contents.homes[n] for n in homes_of(path)), key=len, default="") if NAME else ""
+
+
+def copy_of(path: Path) -> Path:
+    """Has a file as the job found it."""
+    home = _home_of(path)
+    return Path(home, NAME, FOUND, host.digest(ascii(str(path.relative_to(home)))).hex()[:20])
+
+
+def _writer(path: Path) -> Callable[..., None] | None:
+    if not (home := _home_of(path)):
+        return None
+    lines, name = Path(home, NAME, LINES), str(path.relative_to(home))
+
+    def add_line(*words: object) -> None:
+        with suppress(OSError), unwatched():  # Without the line, the change passes for another's.
+            if not lines.exists():
+                (lines.parent / FOUND).mkdir(parents=True, exist_ok=True)
+            with io.FileIO(lines, "a") as file:
+                file.write(b"\n" + json.dumps([name, *words]).encode())
+
+    return add_line
+
+
+def write(path: Path, *words: object) -> None:
+    if add_line := _writer(path):
+        add_line(*words)
+
+
+def note(path: Path, how: str) -> None:
+    if not _home_of(path):
+        return
+    version = version_of(path)
+    if not _made.setdefault(path, version is None) and how not in ("appends", "names") and path not in _copied:
+        _copied.add(path)
+        _copy(path, version)
+    write(path, how, version, 0 if how == "appends" else time.time_ns() + _WRITING_NS)
+    if how != "appends":
+        _unsettled.add(path)
+
+
+def _copy(path: Path, version: Version | None) -> None:
+    with suppress(OSError), unwatched():
+        if version and version.is_file and version.size <= _MAX_COPIED_BYTES and not (copy := copy_of(path)).exists():
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            Path(shutil.copy2(path, f"{copy}.part")).replace(copy)
+
+
+def note_move(source: Path, target: Path) -> None:
+    if (home := _home_of(source)) and home == _home_of(target):
+        write(target, "from", str(source.relative_to(home)))
+    else:
+        write(target, "stays")
+
+
+def _settle() -> None:
+    with suppress(KeyError):
+        while _unsettled:
+            write(path := _unsettled.pop(), "left", version_of(path))
+
+
+def count_additions(is_repeated: Callable[[Path], bool]) -> None:
+    """A file that has grown by more than the count has rows that a resume would not append again."""
+
+    def open_counting(open_file: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
+        file = open_file(*args, **keywords)
+        raw = getattr(buffer := getattr(file, "buffer", file), "raw", buffer)
+        if "a" not in raw.mode or isinstance(raw.name, int) or raw is file:  # Only a buffer keeps ``held`` alive.
+            return file
+        if add_line := _writer(path := Path(os.path.abspath(os.fsdecode(raw.name)))):  # noqa: PTH100
+            held: Any = weakref.ref(raw)
+
+            def add(data: Any) -> int:
+                if not sys.is_finalizing() and is_repeated(path):
+                    add_line("adds", memoryview(data).nbytes)
+                return int(type(held()).write(held(), data))
+
+            raw.write = add
+        return file
+
+    wrap(io, "open", open_counting)
+    builtins.open = io.open
+    host.before_asking.append(_settle)

@@ -1,0 +1,83 @@
+"""A resume finds the files as its job first did, unless they may have another's work."""
+
+import pytest
+
+HEAD = """
+import logging, multiprocessing, numpy as np, subprocess, time
+def add(row, name="rows"):
+    with open(name, "a") as file: print(row, file=file)
+def rows(): return open("rows").read().split()
+row = reprise.step(add)
+def stop(name="once"): client.devices(), crash(name)
+@reprise.step
+def total(n, stops):
+    np.save("sum.npy", n + (np.load("sum.npy") if os.path.exists("sum.npy") else np.zeros(200_000)))
+    stops and stop()
+"""
+CASES = {
+    "rows between steps": ("for n in 'ab': row(n), add(len(rows()))\nstop(), stop(2); print(*rows())", "a 1 b 3"),
+    "a file from before": ("add(1, 'old'), row(2, 'old'), stop(); print(*open('old').read().split())", "0 1 2"),
+    "an open file": (
+        "with open('rows', 'a', 1) as file: print(1, file=file), row(2), print(3, file=file), stop()\nprint(*rows())",
+        "1 2 3",
+    ),
+    "an unfinished step": ("row(1), reprise.step(lambda: [add(2), stop()])(); print(*rows())", "1 2"),
+    "a large file's second step": ("[total(n, n == 2) for n in (1, 2, 4)]; print(np.load('sum.npy')[0])", "7.0"),
+    "a large file's third step": ("[total(n, n == 4) for n in (1, 2, 4)]; print(np.load('sum.npy')[0])", "7.0"),
+    "a counter": ("n = int(open('old').read()); open('old', 'w').write(str(n + 1)); stop(), stop(2); print(n)", "0"),
+    "a moved file": ("os.rename('old', 'rows'), stop(); print(*rows())", "0"),
+    "a new folder": ("os.mkdir('out'), open('out/a', 'x').close(), stop(); print(*os.listdir())", "main.py old out"),
+    "work that a file stands for": ("os.path.exists('rows') or [reprise.now(), add(1)]; stop(); print(*rows())", "1"),
+    "a folder that stands for its files": (
+        "os.path.exists('d') or [os.mkdir('d'), os.system('cd d; touch a'), add(1, 'd/b')]; stop()\n"
+        "print(*os.listdir('d'))",
+        "a b",
+    ),
+    "a step's log": (
+        "logging.basicConfig(filename='rows'), reprise.step(lambda: logging.error(1))(), stop(); print(*rows())",
+        "ERROR:root:1",
+    ),
+    "a pool's rows": ("multiprocessing.Pool(2).map(add, [1] * 9), stop(); print(len(rows()))", "9"),
+    "a step's pool": ("reprise.step(lambda: multiprocessing.Pool(2).map(add, [1]))(), stop(); print(*rows())", "1"),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_resume_in_place_gives_what_an_unbroken_run_would(scripts, case):
+    source, wanted = CASES[case]
+    (scripts.folder / "old").write_text("0\n")
+    _, *_, last = scripts.to_the_end(HEAD + source)
+    assert last.lines == [wanted] and not list(scripts.folder.glob(".*"))
+
+
+def test_a_file_with_anothers_rows_stays(scripts):
+    first = scripts.run(HEAD + "row(1), row(2), stop(), row(3); print(*rows())")
+    with (scripts.folder / "rows").open("a") as file:
+        file.write("9\n")
+    assert scripts.resume(first.job).lines == ["1 2 9 3"]
+
+
+def test_what_a_resume_does_not_write_again_is_kept(scripts):
+    first, last = scripts.to_the_end(HEAD + "add(time.time()), print(*rows()), stop()")
+    (kept,) = scripts.folder.glob(".*/*/rows")
+    assert kept.read_text().split() == first.lines and str(kept) in last.stderr and " " not in last.lines[0]
+
+
+def test_a_large_file_does_not_make_its_steps_run_again(scripts):
+    _, last = scripts.to_the_end("""
+        @reprise.step
+        def point(n):
+            with (notes / "ran").open("a") as ran, open("all", "a") as grown, open(n, "w") as own:
+                ran.write(n), grown.write(n * 2_000_000), own.write(n * 2_000_000)
+        point("1"), point("2"), client.devices(), crash(), print(*map(os.path.getsize, ["1", "2", "all"]))
+    """)
+    assert last.lines == ["2000000 2000000 4000000"] and (scripts.notes / "ran").read_text() == "12"
+
+
+def test_a_moved_job_has_the_files_that_a_steps_pool_wrote(scripts, tmp_path):
+    source = """
+def work(name): add(1), pathlib.Path(name).write_text(name)
+pool = multiprocessing.Pool(2)
+reprise.step(lambda: pool.map(work, "ab"))(), stop(), print(*rows(), open("a").read(), open("b").read())
+"""
+    assert scripts.resume(scripts.run(HEAD + source).job, folder=tmp_path).lines == ["1 1 a b"]

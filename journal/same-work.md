@@ -30,7 +30,7 @@ A resume compares no files or environment variables, since a step is where a scr
 | It has grown by more than the job appended, or changed after the job's next request, or is a database | It may hold another's work |
 | A recorded step built on it, and could not keep the change | Only running all those steps would build it again |
 | It was there before, is over 1 MiB, and was rewritten | No copy was made |
-| It changed during a step that did not see it, as a log does | A skipped step would not write it again |
+| It changed during a step that did not see it | A skipped step would not write it again |
 | It is in a folder that the job made, and that cannot go | The script may take the folder for a sign that it is filled |
 | The job has made only such files as no request followed | Nothing recorded builds on them, and a script may leave a sign for its next start |
 

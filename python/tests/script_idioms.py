@@ -9,7 +9,8 @@ import asyncio, copy, dataclasses, functools, json, multiprocessing, os, pathlib
 from concurrent import futures
 import numpy as np
 import reprise
-import settings
+import logging, settings
+logging.basicConfig(filename="run.log")
 WORKERS, START, found = int(os.getenv("WORKERS", "2")), time.time(), {{}}
 rng, own, sequence = np.random.default_rng({seed}), random.Random({seed}), np.random.SeedSequence({seed})
 if {seed}: random.seed({seed}), np.random.seed({seed}), settings.rng.seed({seed})
@@ -49,7 +50,7 @@ def note(name, value):
     print("note", name, text)
 """
 TAIL = """
-log.close(), reprise.save("log.txt"), reprise.save("rows.csv")
+log.close(), reprise.save("log.txt"), reprise.save("rows.csv"), reprise.save("run.log")
 note("end", (random.random(), np.random.random(), rng.random(), own.random(), model.calls, history, memo, best))
 note("weights", weights())
 note("files", [each.read_text() for each in sorted(pathlib.Path("out").iterdir())])
@@ -108,6 +109,8 @@ WORK = {
         "append('grown.csv', f'{PART},{n}\\n') + len(open('grown.csv').read())",
         "append('part.csv', str(n)) and n % 2 and os.replace('part.csv', f'out/part {PART} {n}')",
         "os.path.exists(name := f'out/once {n}') or pathlib.Path(name).write_text(str(PART))",
+        "logging.warning('%d %d', PART, n)",
+        "reprise.step(lambda: memo)().update(last=n)",
         "log.write(f'{n} ')",
         "pathlib.Path('out/last').write_text(f'{PART} {n}')",
         "reprise.save('checkpoint', [PART, n])",

@@ -38,3 +38,60 @@ def test_a_callback_may_wait_for_another(scripts):
         client.devices(), crash()
     """)
     assert first.lines == last.lines == ["True"]
+
+
+def test_a_steps_result_shares_the_scripts_objects(scripts):
+    first, last = scripts.to_the_end("""
+        import numpy
+        arms, weights = [{"n": 0}, {"n": 0}], numpy.zeros(1)
+        least = reprise.step(lambda: (min(arms, key=lambda arm: arm["n"]), weights))
+        for _ in range(4): arm, mine = least(); arm["n"] += 1; mine += 1
+        reprise.step(lambda: arms.append({}) or arms[-1])()["n"] = 7
+        print(*(arm["n"] for arm in arms), weights), client.devices(), crash()
+    """)
+    assert first.lines == last.lines == ["2 2 7 [4.]"] and "again" not in last.stderr
+
+
+def test_a_moved_job_skips_a_step_that_is_given_its_own_path(scripts):
+    first = scripts.run("print(reprise.step(lambda path: os.urandom(4))(__file__)), client.devices(), crash()")
+    (scripts.folder / "main.py").unlink()
+    assert first.lines == scripts.resume(first.job).lines != []
+
+
+@pytest.mark.known_bug('register name "q0" already exists')
+def test_a_register_gets_another_name_than_a_skipped_steps(scripts):
+    runs = scripts.to_the_end("""
+        from qiskit import QuantumCircuit, QuantumRegister
+        circuit = reprise.step(lambda: QuantumCircuit(QuantumRegister(2)))()
+        circuit.add_register(QuantumRegister(1)), client.devices(), crash()
+    """)
+    assert len(runs) == 2
+
+
+def test_asyncios_tasks_finish_in_the_recorded_order(scripts):
+    first, last = scripts.to_the_end("""
+        import asyncio, random
+        def tasks(): return [asyncio.create_task(asyncio.sleep(random.SystemRandom().random(), n)) for n in range(8)]
+        async def main():
+            print([await each for each in asyncio.as_completed(tasks())])
+            pending = set(tasks())
+            while pending:
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                print(sorted(each.result() for each in done))
+        asyncio.run(main()), client.devices(), crash()
+    """)
+    assert first.lines == last.lines != []
+
+
+def test_a_helpers_call_is_not_used_if_it_read_another_calls_file(scripts):
+    run = scripts.run("""
+        from reprise._script import host, outside
+        host.SETTING["helps"] = True
+        outside.install()
+        with outside.watched(): pathlib.Path("guess").write_text("1")
+        with outside.watched() as used: pathlib.Path("guess").read_text()
+        pathlib.Path("guess").write_text("22"), print(outside.difference(used))
+        with outside.watched() as used: os.rename("guess", "done")
+        print(outside.difference(used))
+    """)
+    assert run.lines == ["file guess"] * 2, run.stderr

@@ -81,3 +81,26 @@ pool = multiprocessing.Pool(2)
 reprise.step(lambda: pool.map(work, "ab"))(), stop(), print(*rows(), open("a").read(), open("b").read())
 """
     assert scripts.resume(scripts.run(HEAD + source).job, folder=tmp_path).lines == ["1 1 a b"]
+
+
+UNNAMED = """
+import contextlib, pyarrow, pyarrow.parquet, threading
+from glob import glob
+logging.basicConfig(filename="log", format="%(message)s")
+threading.Thread(target=time.sleep, args=[99], daemon=True).start()
+@reprise.step
+def point(n, seen):
+    print(n), logging.error(n), add(time.time()), seen.append(n)
+    pyarrow.parquet.write_table(table := pyarrow.table({"n": [n]}), f"{n}.parquet")
+    pyarrow.parquet.write_to_dataset(table, "all")
+quiet = reprise.step(lambda n: point.__wrapped__(n, []))
+with open("table", "w") as file, contextlib.redirect_stdout(file):
+    print(0), quiet(1), point(2, []), print(3), quiet(4), stop(), quiet(5)
+print(*(open("table").read() + open("log").read()).split(), len(rows()), len(os.listdir("all")), len(glob("*.parquet")))
+"""
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_resume_has_what_steps_printed_logged_and_wrote_in_compiled_code(scripts, tmp_path, moves):
+    last = scripts.resume(scripts.run(HEAD + UNNAMED).job, folder=tmp_path if moves else None)
+    assert last.lines == ["0 1 2 3 4 5 1 2 4 5 4 4 4"], last.stderr

@@ -4,10 +4,12 @@ import base64
 import operator
 import pickle
 import sys
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
-from types import CellType, MethodType
+from numbers import Number
+from types import CellType, FunctionType, MethodType
 from typing import Any
 
 from .reach import Reach
@@ -44,22 +46,21 @@ class _Variables:
             setattr(owner, "cell_contents" if isinstance(owner, CellType) else name, value)
 
 
-def _holders(reach: Reach) -> list[Any]:
-    """Has one order in every start in which the reach is the same."""
-    found: list[Any] = [_Variables(reach)]
-    pending, seen = [*reach.values.values()], set()
+def _objects(values: Iterable[Any], seen: set[int]) -> Iterator[Any]:
+    """Yields what the script's own containers hold, in one order in every start in which they are the same."""
+    pending = list(values)
     while pending:
         kind: Any = type(each := pending.pop())
-        if kind in ATOMS or id(each) in seen or not is_holder(kind) or issubclass(kind, type):
+        if kind in ATOMS or id(each) in seen or issubclass(kind, type):
             continue
         seen.add(id(each))
+        yield each
+        if not is_holder(kind):
+            continue
         held: Iterable[Any] = ()
         if issubclass(kind, dict):
-            found.append(each)
             held = dict.values(each)
-        elif kind is list:
-            found.append(held := each)
-        elif kind is tuple:
+        elif kind in (list, tuple, deque):
             held = each
         elif kind is MethodType:
             held = [each.__self__]
@@ -70,7 +71,23 @@ def _holders(reach: Reach) -> list[Any]:
                 held = [object.__getattribute__(each, "__dict__")]
         if not ATOMS.issuperset(map(type, held)):
             pending += held
-    return found
+
+
+def _holders(reach: Reach) -> list[Any]:
+    found = _objects(reach.values.values(), set())
+    return [_Variables(reach), *(each for each in found if type(each) is list or issubclass(type(each), dict))]
+
+
+def mutables(reach: Reach, prefix: str) -> dict[str, Any]:
+    """Has a key for each object that a call reaches, and that a copy cannot stand for."""
+    numpy, seen = sys.modules.get("numpy"), set[int]()
+    fixed = (tuple, frozenset, Number, FunctionType, MethodType, *([numpy.generic] if numpy else []))
+    return {
+        f"{prefix}{part} {n} {type(each).__name__}": each
+        for part, value in reach.values.items()
+        if part not in reach.printed
+        for n, each in enumerate(each for each in _objects([value], seen) if not issubclass(type(each), fixed))
+    }
 
 
 def _copy(holder: Any) -> Any:

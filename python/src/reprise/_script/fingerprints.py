@@ -5,7 +5,7 @@ import hashlib
 import sys
 from argparse import Namespace
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import date, time, timedelta
 from enum import Enum
 from functools import partial
@@ -19,14 +19,14 @@ from . import host
 _MAX_DEPTH, _MAX_COPIED_BYTES = 12, 1 << 20
 
 
-def fingerprint(value: Any, within: tuple[int, ...] = ()) -> bytes:
+def fingerprint(value: Any, of_text: Callable[[str], str] | None = None, within: tuple[int, ...] = ()) -> bytes:
     parts = [type(value).__qualname__.encode()]
     if isinstance(value, bytes | bytearray):
         parts.append(bytes(value))
     elif isinstance(value, int):
         parts.append(hex(value).encode())
     elif isinstance(value, float | complex | str):
-        parts.append(ascii(value).encode())
+        parts.append(ascii(of_text(value) if of_text and isinstance(value, str) else value).encode())
     elif type(value).__module__ == "numpy" and hasattr(value, "dtype") and not value.dtype.hasobject:
         parts.append(f"{value.dtype.str} {value.shape}".encode())
         if value.nbytes > _MAX_COPIED_BYTES:
@@ -35,7 +35,7 @@ def fingerprint(value: Any, within: tuple[int, ...] = ()) -> bytes:
             return whole.digest()
         parts.append(value.tobytes())
     elif len(within) < _MAX_DEPTH and id(value) not in within:
-        items = [fingerprint(each, (*within, id(value))) for each in _contents(value)]
+        items = [fingerprint(each, of_text, (*within, id(value))) for each in _contents(value)]
         parts += sorted(items) if isinstance(value, set | frozenset) else items
     return hashlib.sha256(b"\0".join(parts)).digest()
 

@@ -10,13 +10,12 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from . import contents, host, ledger
-from .hooks import when_imported, wrap
-from .writes import EVENTS, changed_by, command_of, is_repeated, listen
+from . import contents, host
+from .hooks import wrap
+from .writes import EVENTS, changed_by, command_of
 
 # In a command line, a file that the program writes follows one of these.
 _BEFORE_OUTPUT = re.compile(r">+|-o|--out(put)?|of|tee")
-_HDF5_MODES = dict.fromkeys(("a", "r+"), os.O_RDWR) | dict.fromkeys(("w", "w-", "x"), os.O_RDWR | os.O_TRUNC)
 
 _released: set[str] = set()
 _named: set[str] = set()
@@ -55,20 +54,8 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
                 host.tell("names", name=path)
 
 
-def _open_hdf5(
-    make: Callable[..., None], file: object, name: object, mode: str = "r", *args: Any, **keywords: Any
-) -> None:
-    """Its compiled code tells no audit hook."""
-    sys.audit("open", name, None, _HDF5_MODES.get(mode, os.O_RDONLY))
-    make(file, name, mode, *args, **keywords)
-
-
 def install() -> None:
-    when_imported("h5py", lambda h5py: wrap(h5py.File, "__init__", _open_hdf5))
     for loader in SourceFileLoader, SourcelessFileLoader, ExtensionFileLoader:
         wrap(loader, "create_module", _load)
     if host.SETTING.get("watches_inputs"):
         sys.addaudithook(_audit)
-    if ledger.NAME:
-        listen()
-        ledger.count_additions(is_repeated)

@@ -10,25 +10,19 @@ A line has a file's name, one of these words, and its details:
 - ``step``: a step is the one that uses it;
 - ``built``: a step has built on it. Unless the step's entry keeps the change, it has a mark that is in that entry;
 - ``stays``: it changes in a way that a resume may not repeat;
-- ``aside``: where a resume has put its content, from which offset, and whether the job had appended any of that;
+- ``aside``: where a resume has put its content, from which offset, and whether the job had built on it;
 - ``undone``: it is as the job found it.
 """
 
-import builtins
 import io
 import json
-import os
 import shutil
-import sys
 import time
-import weakref
-from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
-from typing import Any
 
 from . import contents, host
-from .hooks import wrap
 from .versions import Version, unwatched, version_of
 
 NAME: str = host.SETTING.get("ledger", "")
@@ -43,10 +37,12 @@ _WRITING_NS = 5_000_000_000
 script_pid = 0
 """That of the script's first process."""
 _unsettled: set[Path] = set()
-_made: dict[Path, bool] = {}
+made: dict[Path, bool] = {}
+"""Says of each path that this start has used whether it found none."""
 _copied: set[Path] = set()
 
 
+@lru_cache(4096)
 def homes_of(path: Path) -> list[int]:
     """Numbers the script's folders that have a path. Libraries keep caches and credentials in hidden folders."""
     within = ((n, path.relative_to(home).parts) for n, home in enumerate(contents.homes) if path.is_relative_to(home))
@@ -63,31 +59,20 @@ def copy_of(path: Path) -> Path:
     return Path(home, NAME, FOUND, host.digest(ascii(str(path.relative_to(home)))).hex()[:20])
 
 
-def _writer(path: Path) -> Callable[..., None] | None:
-    if not (home := _home_of(path)):
-        return None
-    lines, name = Path(home, NAME, LINES), str(path.relative_to(home))
-
-    def add_line(*words: object) -> None:
-        with suppress(OSError), unwatched():  # Without the line, the change passes for another's.
-            if not lines.exists():
-                (lines.parent / FOUND).mkdir(parents=True, exist_ok=True)
-            with io.FileIO(lines, "a") as file:
-                file.write(b"\n" + json.dumps([name, *words]).encode())
-
-    return add_line
-
-
 def write(path: Path, *words: object) -> None:
-    if add_line := _writer(path):
-        add_line(*words)
+    if not (home := _home_of(path)):
+        return
+    with suppress(OSError), unwatched():  # Without the line, the change passes for another's.
+        if not (lines := Path(home, NAME, LINES)).exists():
+            (lines.parent / FOUND).mkdir(parents=True, exist_ok=True)
+        with io.FileIO(lines, "a") as file:
+            file.write(b"\n" + json.dumps([str(path)[len(home) :].lstrip("/"), *words]).encode())
 
 
-def note(path: Path, how: str) -> None:
+def note(path: Path, how: str, version: Version | None) -> None:
     if not _home_of(path):
         return
-    version = version_of(path)
-    if not _made.setdefault(path, version is None) and how not in ("appends", "names") and path not in _copied:
+    if not made.setdefault(path, version is None) and how not in ("appends", "names") and path not in _copied:
         _copied.add(path)
         _copy(path, version)
     write(path, how, version, 0 if how == "appends" else time.time_ns() + _WRITING_NS)
@@ -109,31 +94,7 @@ def note_move(source: Path, target: Path) -> None:
         write(target, "stays")
 
 
-def _settle() -> None:
+def settle() -> None:
     with suppress(KeyError):
         while _unsettled:
             write(path := _unsettled.pop(), "left", version_of(path))
-
-
-def count_additions(is_repeated: Callable[[Path], bool]) -> None:
-    """A file that has grown by more than the count has rows that a resume would not append again."""
-
-    def open_counting(open_file: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
-        file = open_file(*args, **keywords)
-        raw = getattr(buffer := getattr(file, "buffer", file), "raw", buffer)
-        if "a" not in raw.mode or isinstance(raw.name, int) or raw is file:  # Only a buffer keeps ``held`` alive.
-            return file
-        if add_line := _writer(path := Path(os.path.abspath(os.fsdecode(raw.name)))):  # noqa: PTH100
-            held: Any = weakref.ref(raw)
-
-            def add(data: Any) -> int:
-                if not sys.is_finalizing() and is_repeated(path):
-                    add_line("adds", memoryview(data).nbytes)
-                return int(type(held()).write(held(), data))
-
-            raw.write = add
-        return file
-
-    wrap(io, "open", open_counting)
-    builtins.open = io.open
-    host.before_asking.append(_settle)

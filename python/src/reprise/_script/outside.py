@@ -97,6 +97,8 @@ def watched() -> Iterator[dict[str, str]]:
     if not host.SETTING.get("helps"):
         yield used
         return
+    if not _watches:
+        _written.clear()  # The script may not take the call that wrote them.
     _watches.append(used)
     try:
         yield used
@@ -131,13 +133,15 @@ def _note_path(kind: str, given: object) -> None:
 
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
-    if event == "open":
-        _note_path("written" if args[2] & (os.O_WRONLY | os.O_TRUNC | os.O_CREAT) else "file", args[0])
+    if event == "open" and args[2] & (os.O_TRUNC | os.O_EXCL):
+        _note_path("written", args[0])
+    elif event == "open" and not args[2] & os.O_WRONLY:
+        _note_path("file", args[0])
     elif event == "tempfile.mkdtemp":
         _note_path("written", args[0])
     elif event in ("os.listdir", "os.scandir") and "importlib" not in sys._getframe(1).f_code.co_filename:
         _note_path("folder", args[0] or ".")
-    elif event == "sqlite3.connect":
+    elif event in ("sqlite3.connect", "os.rename", "os.link", "os.truncate"):
         _note_path("file", args[0])
     elif event in EVENTS:
         for word in command_of(event, args):

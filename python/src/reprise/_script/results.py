@@ -1,4 +1,4 @@
-"""Pickles a step's result. It goes on sharing the script's generators and Qiskit's parameters.
+"""Pickles a step's result. It goes on sharing the script's objects and generators, and Qiskit's parameters.
 
 A generator's copy would repeat its numbers, and a parameter has another id in each start.
 """
@@ -13,12 +13,21 @@ def _shared(key: str) -> Any:
 
 
 class Pickler(pickle.Pickler):
-    def __init__(self, file: IO[bytes], generators: Mapping[str, Any], symbols: Mapping[Any, str]) -> None:
+    def __init__(
+        self, file: IO[bytes], generators: Mapping[str, Any], symbols: Mapping[Any, str], objects: Mapping[str, Any]
+    ) -> None:
         super().__init__(file, protocol=5)
         self._symbols, self._symbol_types = symbols, set(map(type, symbols))
         self._keys = {id(each): key for key, each in generators.items()}
         self.named: set[str] = set()
         """The keys of the generators that the result holds."""
+        self._object_keys = {id(each): key for key, each in objects.items() if id(each) not in self._keys}
+        self.shared: set[str] = set()
+
+    def persistent_id(self, value: Any) -> str | None:
+        if key := self._object_keys.get(id(value)):
+            self.shared.add(key)
+        return key
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) in self._symbol_types and value in self._symbols:
@@ -33,6 +42,9 @@ class Unpickler(pickle.Unpickler):
     def __init__(self, file: IO[bytes], shared: Mapping[str, Any]) -> None:
         super().__init__(file)
         self._shared = shared
+
+    def persistent_load(self, key: str) -> Any:
+        return self._shared[key]
 
     def find_class(self, module: str, name: str) -> Any:
         if (module, name) == (__name__, _shared.__name__):

@@ -13,7 +13,8 @@ from io import BytesIO
 from typing import IO, Any
 
 from .._wire import Json
-from . import changes, format2, generators, host, outside, results, writes
+from . import changes, format2, generators, handles, host, outside, results, writes
+from .contents import portable
 from .fingerprints import fingerprint
 from .output import printing_as
 from .reach import ARGUMENT, Reach
@@ -21,12 +22,15 @@ from .traces import Traces
 
 # A longer result is stored as a file.
 _MAX_INLINE_BYTES = 64 << 10
+# It begins the key of an object that a call has itself stored in the script's.
+_STORED = "+"
 
 
 def run(function: Callable[..., Any], args: tuple[Any, ...], keywords: Mapping[str, Any]) -> Any:
     """Returns a copy of the result, so that the script goes on alike whether it was computed or read."""
     if host.FORMAT < 3:
         return format2.run(function, args, keywords)
+    handles.flush()
     call = _Call(function, args, dict(keywords))
     saved = call.ask()
     if not saved.answer:
@@ -54,6 +58,7 @@ class _Call:
     - ``drew``, the keys of the generators that it changed, and hashes of the states in which it found them: ``given``
       for those of its arguments, and ``chance`` for all;
     - ``holds``, the keys of the generators that are in its result;
+    - ``shares``, the keys of the script's objects that are in its result;
     - ``wrote``, its changes of files;
     - ``used``, what it took from a helper's machine, and what its ``caches`` held there;
     - ``strand``, its own, if it raised an exception;
@@ -65,10 +70,11 @@ class _Call:
         strand, self.name = host.strand(), getattr(function, "__name__", type(function).__name__)
         self._function, self._args, self._keywords = function, args, keywords
         self._place, self._strand = (strand.name, strand.next("request")), strand.child(self.name)
-        self._what = {"step": self.name, "arguments": fingerprint((args, keywords)).hex()}
+        self._what = {"step": self.name, "arguments": fingerprint((args, keywords), portable).hex()}
         self._reach = Reach(function, args, keywords)
         self._generators = generators.of_libraries() | self._reach.generators
         self._given = self._chance(key for key in self._generators if key.startswith(ARGUMENT))
+        self._objects = changes.mutables(self._reach, "")
 
     def ask(self, **fields: Any) -> host.Asked:
         return host.ask("step", self._what, self._place, name=self._strand, **fields)
@@ -83,6 +89,8 @@ class _Call:
             return f"{_named(keys)} differs"
         if self._given != saved.get("given", "") or not self._has_generators(saved):
             return "its generators differ"
+        if not all(key in self._objects or key.startswith(_STORED) for key in saved.get("shares", ())):
+            return "its result holds other objects"
         return ""
 
     def _has_generators(self, saved: Json) -> bool:
@@ -127,6 +135,8 @@ class _Call:
         return is_same and threading.active_count() == 1 and changes.repeat(self._reach, saved["put"], parts | changed)
 
     def take(self, saved: host.Asked, *, has_run: bool = False) -> Any:
+        if not self._objects.keys() >= set(saved.answer.get("shares", ())):
+            self._objects |= changes.mutables(self._reach.again(), _STORED)
         if saved.stored is None:
             result, states, kept = self._load(BytesIO(base64.b64decode(saved.answer["value"])))
         else:
@@ -195,6 +205,8 @@ class _Call:
         """There are ``holdings`` if no other thread has run meanwhile."""
         first, last = self._reach, self._reach.again()
         self._generators = generators.of_libraries() | first.generators
+        if first.parts != last.parts:
+            self._objects = changes.mutables(last, _STORED) | self._objects
         states = {key: generators.state(each) for key, each in self._generators.items()}
         states = {key: state for key, state in states.items() if state != before.get(key)}
         again = _hidden_in(first) or _hidden_in(last)
@@ -215,13 +227,15 @@ class _Call:
         """Takes the result out of ``held``, so that it is not in memory beside its copy."""
         with tempfile.SpooledTemporaryFile(_MAX_INLINE_BYTES) as file:
             try:
-                pickler = results.Pickler(file, self._generators, self._reach.symbols)
+                pickler = results.Pickler(file, self._generators, self._reach.symbols, self._objects)
                 pickler.dump((held.pop(), *effects))
             except (pickle.PicklingError, TypeError, AttributeError) as error:
                 advice = "return what pickle takes"
                 raise TypeError(f"the result of step {self.name} cannot be saved ({error}); {advice}") from error
             if pickler.named:
                 answer |= {"holds": sorted(pickler.named)}
+            if pickler.shared:
+                answer |= {"shares": sorted(pickler.shared)}
             del pickler
             size = file.tell()
             file.flush()
@@ -237,7 +251,7 @@ class _Call:
 
     def _load(self, file: IO[bytes]) -> Any:
         symbols = {key: each for each, key in self._reach.symbols.items()}
-        return results.Unpickler(file, self._generators | symbols).load()
+        return results.Unpickler(file, self._generators | symbols | self._objects).load()
 
 
 def _is_child() -> bool:

@@ -15,6 +15,7 @@ from typing import Any
 from . import (
     callbacks,
     chance,
+    compiled,
     contents,
     finishing,
     host,
@@ -84,10 +85,18 @@ def _child(strand: Strand, kind: str) -> str:
 
 
 def _create_task(create: _Call, loop: object, coro: object, **keywords: Any) -> Any:
-    if here.strand and keywords.get("context") is None:
-        keywords["context"] = copy_context()
-        keywords["context"].run(_namer.set, (here.strand, Strand(_child(here.strand, "task:"))))
-    return create(loop, coro, **keywords)
+    if not here.strand or keywords.get("context") is not None:
+        return create(loop, coro, **keywords)
+    keywords["context"], name = copy_context(), _child(here.strand, "task:")
+    keywords["context"].run(_namer.set, (here.strand, Strand(name)))
+    (task := create(loop, coro, **keywords))._order_name = name
+    return task
+
+
+def _change_asyncio(module: Any) -> None:
+    from . import awaiting
+
+    awaiting.change(module, lambda: _child(host.strand(), "order:"))
 
 
 def _has_rivals(pool: object) -> bool:
@@ -221,8 +230,11 @@ def install() -> None:
     when_imported("multiprocessing.pool", _change_pool)
     if host.FORMAT >= 3:
         inputs.install()
+        writes.install()
+        compiled.install()
         listing.install()
         outside.install()
         switches.install()
+        when_imported("asyncio", _change_asyncio)
         when_imported("asyncio.base_events", lambda module: wrap(module.BaseEventLoop, "create_task", _create_task))
         when_imported("multiprocessing.spawn", lambda module: wrap(module, "get_preparation_data", _preparation))

@@ -28,11 +28,16 @@ _SETTINGS: dict[str, Callable[[Any], object]] = {
     "mpmath": lambda mpmath: mpmath.mp.prec,
     "pandas": lambda pandas: pandas._config.config._global_config,
     "matplotlib": lambda matplotlib: [each for each in dict.items(matplotlib.rcParams) if each[0] != "backend"],
-    "matplotlib._pylab_helpers": lambda plots: [len(each.canvas.figure.findobj()) for each in plots.Gcf.figs.values()],
+    "matplotlib._pylab_helpers": lambda plots: [_drawn(each.canvas.figure) for each in plots.Gcf.figs.values()],
     "reprise._script.client": lambda client: [each._tag for each in client._bookings if not each._closed],
 }
 # These are empty until their modules are loaded.
 _LISTS = ("matplotlib._pylab_helpers", "reprise._script.client")
+
+
+def _drawn(figure: Any) -> object:
+    texts = [getattr(each, "_text", None) for each in figure.findobj()]
+    return texts, [(each._viewLim.bounds, each.get_xscale(), each.get_yscale()) for each in figure.axes]
 
 
 class Traces:

@@ -68,6 +68,8 @@ class _History:
             self.added, self.appended = self.added - growth, self.appended + growth
         elif (now.changed_ns if now else 0) >= self.until_ns:
             self.stays = True
+        if self.until_ns:  # It may have been cut short, so its growth says nothing.
+            self.added = 0
 
     def take(self, word: str, detail: Any = None, until_ns: int = 0) -> None:
         if word == "adds":
@@ -79,7 +81,8 @@ class _History:
         elif word == "stays":
             self.stays = True
         else:
-            self.see(detail and Version(*detail))
+            if word != "appends" or self.until_ns:  # Those who append at once do not list their looks in order.
+                self.see(detail and Version(*detail))
             self.until_ns = until_ns
             self.is_rewritten |= word in ("updates", "opens", "change")
             self.is_built |= word in ("updates", "appends")
@@ -139,8 +142,8 @@ def _undo(home: str, path: Path, history: _History) -> None:
                 shutil.copyfileobj(file, copy)
         else:
             shutil.move(path, aside)
-        _aside.setdefault(path, []).append(_Aside(aside, start, history.appended > 0))
-        ledger.write(path, "aside", str(aside.relative_to(Path(home, ledger.NAME))), start, history.appended > 0)
+        _aside.setdefault(path, []).append(_Aside(aside, start, history.is_built))
+        ledger.write(path, "aside", str(aside.relative_to(Path(home, ledger.NAME))), start, history.is_built)
     if first and history.is_rewritten:
         shutil.copy2(ledger.copy_of(path), path)
     if first and path.stat().st_size > first.size:
@@ -200,14 +203,17 @@ def _is_needless(aside: _Aside, path: Path) -> bool:
 
 
 def tidy() -> None:
-    """Deletes what was set aside and has been written again."""
+    """Deletes what was set aside and has been written again, and puts back what this start has not come to."""
     left = []
-    for path, aside in ((path, each) for path, versions in _aside.items() for each in versions):
-        if not _is_needless(aside, path):
-            left.append(aside.path)
-            continue
+    for path, aside in ((path, each) for path, versions in _aside.items() for each in reversed(versions)):
         with suppress(OSError), unwatched():
-            aside.path.unlink(missing_ok=True)
+            if _is_needless(aside, path):
+                aside.path.unlink(missing_ok=True)
+            elif version_of(path) or path in ledger.made:
+                left.append(aside.path)
+            else:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                shutil.move(aside.path, path)
             os.removedirs(aside.path.parent)
     if left:
         where = str(left[0]).encode(errors="replace").decode()

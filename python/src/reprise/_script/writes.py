@@ -5,6 +5,7 @@ import re
 import shutil
 import stat
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import IO, Any, Literal
 
 from .._wire import Json
-from . import contents, host, ledger, undo
+from . import contents, handles, host, ledger, undo
 from .hooks import wrap
 from .strands import MAIN, Strand, here
 from .versions import BEGAN, FOLDER, GONE, OF_FOLDERS, Version, looking, read, state_of, unwatched, version_of
@@ -65,6 +66,22 @@ class Watch:
         self._opened: set[Path] = set()
         self._updated: set[Path] = set()
         """Has those whose new content may build on the old."""
+        self._pid, self._counts = os.getpid(), Counter[Path]()
+        self._texts: dict[Path, bytearray] = {}
+        """Has the start of what it has itself written to each text file."""
+        self._delegated: set[Path] = set()
+        """Has those that other processes change for it."""
+
+    def covers(self, strand: Strand | None) -> bool:
+        return bool(strand and f"{strand.name}/".startswith(self.strand) and os.getpid() == self._pid)
+
+    def delegate(self, given: str | Path) -> None:
+        self._delegated.add(_absolute(given))
+
+    def take(self, path: Path, piece: memoryview, is_text: bool) -> None:
+        self._counts[path] += piece.nbytes
+        if is_text and len(text := self._texts.setdefault(path, bytearray())) <= _MAX_KEPT_BYTES:
+            text += piece[: _MAX_KEPT_BYTES + 1]
 
     def note(self, given: str | Path, how: str, before: Version | None) -> None:
         """The step ``reads`` it, ``opens`` it anew, ``appends`` to it, ``updates`` it, or may ``change`` it anyhow."""
@@ -81,7 +98,7 @@ class Watch:
             self._opened.add(path)
 
     def __contains__(self, path: Path) -> bool:
-        return path in self._before
+        return path in self._before or path in self._texts
 
     def _changed(self) -> Iterator[tuple[int, Path, int | None]]:
         """Yields each path with its home, and where an addition to it starts."""
@@ -97,10 +114,15 @@ class Watch:
     def effects(self, *, is_alone: bool) -> tuple[list[Json], list[bytes]]:
         """Returns each change, and the content of those that are ``kept``. Others' additions would mix with its own."""
         changes, kept, room = [], [], _MAX_KEPT_BYTES
+        texts = {path: text for path, text in self._texts.copy().items() if path not in self._before}
         for home, path, start in self._changed():
             size, _, at, mode = version_of(path) or OF_FOLDERS
             size -= start or 0
-            name = os.fsencode(path.relative_to(contents.homes[home])).decode("latin-1")
+            is_unmixed = self._counts[path] == size
+            if start is not None and not is_unmixed and path in self._texts.keys() - self._delegated:
+                texts[path] = self._texts[path]
+                continue
+            is_unmixed, name = is_unmixed or is_alone, _name_of(path, home)
             change: Json = {"home": home, "name": name, "start": start, "size": size, "mode": mode}
             change |= {"state": state_of(path, start, size), "at": at}
             change |= {"updates": True} if path in self._updated else {}
@@ -108,23 +130,33 @@ class Watch:
                 if change["state"] == FOLDER:
                     kept.append(b"")
                     change["kept"] = True
-                elif stat.S_ISREG(mode) and 0 <= size <= room and (is_alone or start is None):
+                elif stat.S_ISREG(mode) and 0 <= size <= room and (is_unmixed or start is None):
                     kept.append(read(path, start, size))
                     change["kept"], room = True, room - size
             if is_alone and start is None and stat.S_ISREG(mode) and "kept" not in change:
                 change["id"] = host.digest(f"{self.strand} {name} {change['state']}").hex()[:20]
             if start is not None or path in self._updated:
-                if "kept" not in change:
-                    change["mark"] = host.digest(f"{self.strand} {name}").hex()[:20]
-                ledger.write(path, "built", change.get("mark", ""))
-            changes.append(self._once(change, path) if is_alone and start else change)
+                self._build_on(path, change)
+            changes.append(self._once(change, path) if is_unmixed and start else change)
             _follow(change)
+        for path, text in sorted(texts.items()):
+            home = ledger.homes_of(path)[-1]
+            changes.append(change := {"home": home, "name": _name_of(path, home), "lines": True})
+            if len(text) <= room:
+                kept.append(bytes(text))
+                change["kept"], room = True, room - len(text)
+            self._build_on(path, change)
         return changes, kept
+
+    def _build_on(self, path: Path, change: Json) -> None:
+        if "kept" not in change:
+            change["mark"] = host.digest(f"{self.strand} {change['name']}").hex()[:20]
+        ledger.write(path, "built", change.get("mark", ""))
 
     def _once(self, addition: Json, path: Path) -> Json:
         """Takes an addition back if the file has it from the time before."""
         for earlier in self._additions:
-            if are_alike([earlier], [addition | {"start": earlier["start"]}]):
+            if _path_of(earlier) == path:
                 os.truncate(path, addition["start"])
                 return earlier
         return addition
@@ -134,7 +166,7 @@ class Watch:
 def watched(strand: str, logs: Iterable[IO[Any]], databases: Iterable[str], wrote: Iterable[Json]) -> Iterator[Watch]:
     """The ``logs`` are open for appending, and have been flushed. A step that runs again ``wrote`` something before."""
     listen()
-    watch = Watch(strand, [each for each in wrote if each["start"] is not None and _is_there(each)])
+    watch = Watch(strand, [each for each in wrote if each.get("start") is not None and _is_there(each)])
     for file in logs:
         watch.note(file.name, "appends", version_of(Path(file.name)))
     for path in databases:
@@ -144,14 +176,21 @@ def watched(strand: str, logs: Iterable[IO[Any]], databases: Iterable[str], wrot
     try:
         yield watch
     finally:
+        handles.flush()
         _watches.remove(watch)
         uses = host.tell("watched", name=strand).get("answer") or ()
         for given, how, before in sorted(uses, key=lambda use: use[2] or []):  # The least is from before any addition.
-            watch.note(os.fsdecode(given.encode("latin-1")), how, before and Version(*before))
+            watch.note(path := os.fsdecode(given.encode("latin-1")), how, before and Version(*before))
+            watch.delegate(path)
 
 
 def are_alike(changes: Iterable[Json], others: Iterable[Json]) -> bool:
-    return [each | _APART for each in changes] == [each | _APART for each in others]
+    ours, theirs = ([each | _APART for each in some if "lines" not in each] for some in (changes, others))
+    return ours == theirs
+
+
+def _name_of(path: Path, home: int) -> str:
+    return os.fsencode(path.relative_to(contents.homes[home])).decode("latin-1")
 
 
 def _path_of(change: Json) -> Path:
@@ -170,7 +209,9 @@ def _is_ahead(path: Path) -> bool:
 
 def _remedy(change: Json) -> Literal["none", "restore", "run"]:
     """Says what a file needs if its step is to be skipped. Nothing is overwritten that may be another job's work."""
-    path, is_whole, is_kept = _path_of(change), change["start"] is None, change.get("kept")
+    path, is_whole, is_kept = _path_of(change), change.get("start") is None, change.get("kept")
+    if "lines" in change:
+        return "none" if _is_ahead(path) else "restore" if is_kept else "run"
     if ("id" in change and _superseded(change["id"])) or _is_there(change):
         return "none"
     if _is_ahead(path):
@@ -226,12 +267,17 @@ def restore(changes: Iterable[Json], kept: Iterable[bytes]) -> None:
     contents_kept = iter(kept)
     for change in changes:
         content, path = next(contents_kept) if change.get("kept") else b"", _path_of(change)
-        if (remedy := _remedy(change)) == "restore" and change["state"] == GONE:
+        remedy = _remedy(change)
+        if "lines" in change:
+            if remedy == "restore":
+                handles.send(path, content)
+            continue
+        if remedy == "restore" and change["state"] == GONE:
             path.unlink()
         elif remedy == "restore":
             (path if change["state"] == FOLDER else path.parent).mkdir(parents=True, exist_ok=True)
             if not change.get("kept") and (aside := undo.aside_with(path, change["state"])):
-                _note(path, "opens")
+                note_made(path)
                 with unwatched():
                     shutil.move(aside, path)
             elif change["state"] != FOLDER:
@@ -254,7 +300,7 @@ def _use_of(event: str, args: tuple[Any, ...]) -> str:
     return "appends" if args[2] & os.O_APPEND else "opens" if args[2] & os.O_TRUNC else "updates"
 
 
-def is_repeated(path: Path) -> bool:
+def _is_repeated(path: Path) -> bool:
     """Says whether a resume would make a change again. A thread or a process may work for a step unbeknown to it."""
     if os.getpid() != ledger.script_pid:
         return bool(here.strand and here.strand.is_task and path in here.strand.files)
@@ -274,13 +320,27 @@ def _pass_on(strand: Strand, given: str | Path, use: str, before: Version | None
             host.tell("uses", name=strand.name, body=[os.fsencode(given).decode("latin-1"), each, before and [*before]])
 
 
-def _note(given: str | Path, use: str) -> None:
+def _take(path: Path, piece: memoryview, is_text: bool) -> None:
+    """A file that has grown by more than the ledger counts has rows that a resume would not append again."""
+    covering = [each for each in _watches.copy() if each.covers(here.strand)]
+    for watch in covering:
+        watch.take(path, piece, is_text)
+    if (covering and is_text) or _is_repeated(path):
+        ledger.write(path, "adds", piece.nbytes)
+
+
+def note_made(given: str | Path) -> None:
+    _note(given, "opens", is_new=True)
+
+
+def _note(given: str | Path, use: str, *, is_new: bool = False, by_program: bool = False) -> None:
     if not ledger.homes_of(path := _absolute(given)):
         return
-    before = version_of(path)
-    for watch in _watches.copy():
-        if here.strand and f"{here.strand.name}/".startswith(watch.strand):
-            watch.note(given, use, before)
+    before = None if is_new else version_of(path)
+    for watch in (each for each in _watches.copy() if each.covers(here.strand)):
+        watch.note(given, use, before)
+        if by_program:
+            watch.delegate(given)
     if here.strand and os.getpid() != ledger.script_pid:
         _pass_on(here.strand, given, use, before)
     if use == "reads" or before == OF_FOLDERS:
@@ -291,8 +351,8 @@ def _note(given: str | Path, use: str) -> None:
         _doubted[path] = before
     elif path not in undo.shared and (use == "opens" or (use == "appends" and not before)):
         undo.own.add(path)
-    ledger.note(path, use)
-    if not is_repeated(path):
+    ledger.note(path, use, before)
+    if not _is_repeated(path):
         ledger.write(path, "stays")
     elif _watches:
         ledger.write(path, "step")
@@ -318,7 +378,7 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
             if version and is_replaced and here.strand and not host.SETTING["helps"]:
                 _superseded(version, body=True)
         for given, use in zip(paths, uses, strict=False):
-            _note(given, use)
+            _note(given, use, by_program=event in _STARTS)
         if event == "os.rename" and len(paths) == 2:
             ledger.note_move(*map(_absolute, paths))
         elif event == "sqlite3.connect" and paths:  # Others may be connected to it.
@@ -329,3 +389,10 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
 def listen() -> None:
     """Without a ledger it waits for the first step, since a hook slows all code a little."""
     sys.addaudithook(_audit)
+
+
+def install() -> None:
+    handles.install(_take)
+    if ledger.NAME:
+        listen()
+        host.before_asking.append(ledger.settle)

@@ -1,5 +1,7 @@
 """Watching a script must not change what it does."""
 
+import pytest
+
 
 def test_a_step_leaves_dicts_as_plain_python_does(scripts):
     first, last = scripts.to_the_end("""

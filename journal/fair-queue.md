@@ -89,7 +89,7 @@ We played the greedy researcher against a standing backlog on one device, in `gr
 Gaps went by what an owner held, and such a hog holds little. They now also go by what waits, and are no longer than that work and a minute, since a window that cannot move pays for the whole gap.
 The reading also found that [an exchanged window was lost](bugs/an-exchanged-window-went-to-the-queue.md).
 
-These remain, since a booking is granted at once and is a promise. A booker gets up to half of a device, however many wait, and [less with a smaller share](bugs/a-booker-took-half-whatever-their-share.md). Where nothing waits, one window may last a week, and stated times a day.
+These remain, since a booking is granted at once and is a promise. A booker gets [about their share](bugs/a-booker-took-half-whatever-their-share.md). Where nothing waits, one window may last a week, and stated times a day.
 Tiny stated windows cost almost nothing, and keep out turns that cannot be cut to fit between them, though [no longer for ever](bugs/a-long-request-starved.md).
 
 The changed tests are as strict as before. Transcripts gained only the exposed shares and one gap. The allotments let tests hold the same calendars. The season's wake after a release stands for epochs that a real cluster always has, and serves both sets of rules.

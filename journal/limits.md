@@ -101,6 +101,22 @@ Lineages change nothing, since a node of the same lineage is the one that is ask
 Only the agent reaches the equipment, and a frozen one sends nothing. To the grid it is the same as a dead one, so a successor gets the device in both runs or in neither. Waiting for the old window's end would not do:
 a device that runs freely goes on past it, and each restart would idle devices for hours. So the equipment must refuse the old fence.
 
+## Stated windows before a long turn
+
+A researcher books a short calibration every half hour for weeks, within their allowance, on a device for which nobody waits. In one run that stays so, and the windows must be granted. In the other a request for an hour comes next.
+The grid has the same inputs until then, so it grants them in both. A stated window never moves, and a turn is never split, so the request waits for their end. It is then served, since [no new stated time passes it](bugs/a-long-request-starved.md).
+Only a narrower right to book, or a weaker promise for what is booked, would end this. `TestTinyStatedWindowsThatAreHeldAlreadyDelayNoTurnForWeeks` shows it.
+
+## Late news of a short window
+
+The grid grants a window that ends in t. In one run its agent hears at once, and in the other the link stalls for longer than t just after the grant. The grid cannot tell, and no command may run outside its window, so the second run loses it.
+More notice only chooses which stalls do that. The loss is logged and refunded.
+
+## A stall that looks like a slow client
+
+In one run a client thinks for ten seconds. In the other it sends at once, and its packets are dropped for that long. Nodes and agents see the same, so both are charged or neither, and the first must be.
+The proof does not cover the threshold of a second, under which no stall is reported.
+
 ## Python's lock
 
 **It holds up other devices.** While device A holds the lock, nothing else runs in its interpreter, so A or its neighbour B must be in another process, with a copy of the program's objects. A provider may write an A that changes B's calibration and then computes.

@@ -6,8 +6,8 @@
 
 **Cause.** The gap before a booking went only by its length.
 
-**Fix.** From semantics 5, it is multiplied by the ratio of the first request's share to the booker's. It is still no longer than the work that waits, and a minute.
+**Fix.** From semantics 5, it is multiplied by the shares of those who wait and have a better right, over the booker's. It is still no longer than the work that waits, and a minute.
 
-**Test.** `TestBookingJustInTimeLeavesTheQueueHalf`, in its cases with a small share.
+**Test.** `TestBookingJustInTimeLeavesTheQueueHalf`, in its cases with a small share and among equals.
 
-**Cost.** Such a booker's stated times within 48 hours meet `time_taken` more often while a backlog waits. The number of those who wait does not count, so among equal shares a booker still gets up to half.
+**Cost.** Such a booker's stated times within 48 hours meet `time_taken` more often while a backlog waits. The same holds for one of many equals.

@@ -42,7 +42,13 @@ func (g *Grid) gapForBacklog(r *reservation, d *device, length model.Time) model
 	if w == nil || g.order.Against(&w.Request, user, held) >= 0 {
 		return 0
 	}
-	if times := w.Outweighs(user); times > 1 && g.Rules().WeighsGaps() {
+	times := w.Outweighs(user)
+	for _, l := range d.lines {
+		if g.Rules().CountsRivals() {
+			times = max(times, g.order.Rivals(&l.Line, user, held)/float64(len(l.choices[0])))
+		}
+	}
+	if times > 1 && g.Rules().WeighsGaps() {
 		length = model.Time(min(float64(max(length, firstMinute))*times, float64(Horizon)))
 	}
 	var work model.Time

@@ -403,14 +403,14 @@ func leaks(t *testing.T, fault uint64, with, without []*grid.Outcome) (compared 
 				scope[a.Job] = true
 			}
 		}
-		for _, job := range with[i].Jobs {
-			if scope[job.Parent] && slices.Contains(job.Faults, fault) {
-				scope[job.Id] = true
-			}
-		}
 		for _, late := range with[i].LateHeirs {
 			if late.Fault == fault {
 				scope[late.Job] = true
+			}
+		}
+		for _, job := range with[i].Jobs {
+			if scope[job.Parent] && slices.Contains(job.Faults, fault) {
+				scope[job.Id] = true
 			}
 		}
 		a, b := views(t, with[i]), views(t, without[i])

@@ -20,6 +20,8 @@ func TestBookingJustInTimeLeavesTheQueueHalf(t *testing.T) {
 		states         bool
 		// outweighed is by how much Ada's share passes the hog's.
 		outweighed float64
+		// friends are the others among whom her jobs are divided.
+		friends model.JobID
 	}{
 		"ten minutes":              {length: 600 * second, notice: 30 * second},
 		"under a minute":           {length: 55 * second, notice: 55 * second},
@@ -28,12 +30,14 @@ func TestBookingJustInTimeLeavesTheQueueHalf(t *testing.T) {
 		"a small share":            {length: 120 * second, notice: 30 * second, outweighed: 3},
 		"a small share, far ahead": {length: 10 * second, notice: 3600 * second, outweighed: 3},
 		"a small share, stated":    {length: 120 * second, notice: 30 * second, states: true, outweighed: 3},
+		"among equals":             {length: 120 * second, notice: 30 * second, friends: 3},
+		"among equals, stated":     {length: 120 * second, notice: 30 * second, states: true, friends: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ada := newThrong(t, 1)
 			ada.wish = func(_ model.JobID, id uint64) *journalpb.Book { return queued(id, "", 30*second, ada.now) }
 			ada.uses = func(model.JobID) model.Time { return 29 * second }
-			ada.admit(20, second, func(model.JobID) string { return "ada" })
+			ada.admit(20, second, func(id model.JobID) string { return []string{"ada", "bob", "cy", "di"}[id%(1+c.friends)] })
 			ada.apply(submit("hog", "", program, &reprisev1.JobSpec{}))
 			if c.outweighed > 0 {
 				ada.apply(allot(&journalpb.Allotment{Name: "ada", Share: 1 + c.outweighed}))
@@ -55,7 +59,7 @@ func TestBookingJustInTimeLeavesTheQueueHalf(t *testing.T) {
 					ada.reload(t)
 				}
 			}
-			if part, due := float64(got)/float64(epochs*second), 1/(2+c.outweighed); part > 1.1*due || part < 0.6*due {
+			if part, due := float64(got)/float64(epochs*second), 1/(2+c.outweighed+float64(c.friends)); part > 1.1*due || part < 0.6*due {
 				t.Errorf("the hog got %.2f of the device", part)
 			}
 		})

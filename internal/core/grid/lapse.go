@@ -33,7 +33,7 @@ type pastWindow struct {
 	bill *bill
 	// expired is when the grid let go of it. That is before its end if it was given up.
 	expired model.Time
-	// unharmed is overlay. It says that the window was given up with no command out, or when it was void already, so no later fault lists its job.
+	// unharmed says that the window was given up with no command out, so no later fault lists its job.
 	unharmed bool
 }
 
@@ -81,7 +81,8 @@ func (g *Grid) rememberGivenUp(r *reservation) {
 	}
 	paid := r.payment
 	paid.charged = max(paid.charged-int64(r.After(g.now()).Length()), 0)
-	r.device.addPast(pastWindow{windowName{r.part.cell, r.id}, g.losable(r), &bill{payment: paid}, g.now(), !r.unanswered || r.status != granted})
+	unharmed := !r.unanswered || r.status != granted && !g.Rules().ListsLapsesBlindly()
+	r.device.addPast(pastWindow{windowName{r.part.cell, r.id}, g.losable(r), &bill{payment: paid}, g.now(), unharmed})
 }
 
 // losable returns the part of a window for which its agent may yet answer. One that had lacked news for longer at the seal before would have been taken for silent.

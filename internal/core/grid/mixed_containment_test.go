@@ -9,10 +9,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
+// onceEntangled are lanes in which an outage decided whether a lapse was raised, whom it listed, and who inherited from a loss.
+var onceEntangled = []uint64{7002035, 7200142, 7200156}
+
 // This is TestDeletingAFaultChangesNoOutsider for lanes that also have plans, losses and all else.
 func TestDeletingAFaultChangesNoOutsiderAmongPlans(t *testing.T) {
+	tried := slices.Clone(onceEntangled)
 	for i := range uint64(*seeds / 4) {
-		seed := *firstSeed + i
+		tried = append(tried, *firstSeed+i)
+	}
+	for _, seed := range tried {
 		m, d := newMixer(seed), newDriver()
 		m.vouched = true
 		var lane [][]model.Input

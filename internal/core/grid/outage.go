@@ -238,7 +238,9 @@ func (g *Grid) restore(r *reservation) {
 	g.preserve(r.part)
 	was, whole := r.status, r.Start >= g.soonest(r, r.device)
 	if r.delayed && whole && !r.kept {
-		r.fault = 0
+		if r.fault = 0; g.Rules().StopsSuspectsBlindly() {
+			r.fault = r.part.job.loss // That would have named it, had it not waited.
+		}
 	}
 	r.delayed = false
 	if was != withheld && was != suspended {

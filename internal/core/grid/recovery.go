@@ -67,7 +67,7 @@ func (g *Grid) stopSuspects() {
 		if j.hit != nil || !j.live() {
 			continue
 		}
-		if lost := j.usableWindows(); len(lost) > 0 || (s.passed || g.Rules().EndsSetBackScripts() && j.info.Spec.GetHosting() != nil) && !j.stopped {
+		if lost := j.usableWindows(); g.hasTime(j, lost) || (s.passed || g.Rules().EndsSetBackScripts() && j.info.Spec.GetHosting() != nil) && !j.stopped {
 			j.hit = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE, lost: lost, from: g.now()}
 			hits = append(hits, j.hit)
 		}
@@ -83,6 +83,14 @@ func (g *Grid) stopSuspects() {
 		g.strikeMore(f, hits[:n])
 		hits = hits[n:]
 	}
+}
+
+// hasTime reports whether a loss must strike a job for its windows. Whether it terminates the job goes by the calendar, since other faults decide which are usable.
+func (g *Grid) hasTime(j *job, usable []*reservation) bool {
+	if !g.Rules().StopsSuspectsBlindly() || slices.Contains(j.terminatedBy, j.loss) {
+		return len(usable) > 0
+	}
+	return slices.ContainsFunc(j.parts, func(p *part) bool { return p.held.Len() > 0 })
 }
 
 // usableWindows returns those that a job has, or would get when their devices return.

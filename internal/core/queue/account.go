@@ -84,6 +84,26 @@ func (r *Request) Outweighs(other *Account) float64 {
 	return user.share / other.share
 }
 
+// Rivals returns how many times a researcher's share those have together who wait in a line, and have the better right as Against
+// judges it by use. It counts other projects or colleagues, whichever weigh more, and up to maxWeighed of them.
+func (q *Queue) Rivals(l *Line, user *Account, held model.Time) float64 {
+	weigh := func(seats *tree[*seat], self *Account) float64 {
+		level, shares, count := (self.use+float64(float64(held)*q.weight))/self.share, 0.0, 0
+		seats.visit(sieve{length: forever}, func(s *seat) bool {
+			if s.account != self && s.rank < level {
+				shares, count = shares+s.account.share, count+1
+			}
+			return s.rank < level && count < maxWeighed
+		})
+		return shares / self.share
+	}
+	times := weigh(l.settle(), user.project)
+	if own, seated := user.project.seats.Get(l.number); seated {
+		times = max(times, weigh(own.members, user))
+	}
+	return times
+}
+
 // StaysFresh reports whether a researcher's short requests would still be express after some more use.
 func (q *Queue) StaysFresh(user *Account, more model.Time) bool {
 	return user.use+float64(float64(more)*q.weight) < expressUse

@@ -27,3 +27,6 @@ func (s Set) WeighsMailAlone() bool { return s.Version() >= 3 }
 
 // DatesOutages says that a device fault shows when its provider expects it to end, and later when it did.
 func (s Set) DatesOutages() bool { return s.Version() >= 4 }
+
+// ListsLapsesBlindly says that a lapse lists the job of a window that another fault had voided. Before, that fault could decide whether the lapse was raised, and so who its heirs were.
+func (s Set) ListsLapsesBlindly() bool { return s.Version() >= 5 }

@@ -26,3 +26,6 @@ func (s Set) RechargesStatedTimes() bool { return s.Version() >= 5 }
 
 // WeighsGaps says that a booker's gap grows with the share that the first request has over theirs. Before, any booker could take half of a device.
 func (s Set) WeighsGaps() bool { return s.Version() >= 5 }
+
+// CountsRivals says that a booker's gap grows with the shares of all who wait and have a better right. Before, one of many equals could take half of a device.
+func (s Set) CountsRivals() bool { return s.Version() >= 5 }

@@ -5,3 +5,7 @@ func (s Set) LeapsIDs() bool { return s.Version() >= 4 }
 
 // EndsSetBackScripts says that a loss terminates each submitted script that it sets back. Before, that waited for ever, and so did its array or schedule.
 func (s Set) EndsSetBackScripts() bool { return s.Version() >= 5 }
+
+// StopsSuspectsBlindly says that a loss terminates a job for any window in the calendar, and names one that had only waited for its device.
+// Before, outages decided both, and so who the heirs of the loss were.
+func (s Set) StopsSuspectsBlindly() bool { return s.Version() >= 5 }

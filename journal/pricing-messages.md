@@ -24,7 +24,7 @@ Only the chosen ones were built. A count that finds room leaves a 64th of the li
 - A service whose own data takes over half of its limit absorbs smaller bursts than before. At 800 KiB of 1 MiB, it has under 200 KiB for waiting calls, where it had 512.
 - A job that is over 97% full takes no calls, and only short messages from clients.
 - A job that gets calls or large messages and makes garbage is counted each time that it has allocated its free memory, not half of its limit. At 90% full that is about six times as often.
-- A program that itself makes many times more of each message than it was sent can still be ended by its callers.
+- A program that itself makes many times more of each message than it was sent needs [the undoing of large calls](bugs/one-call-ended-a-service.md), or a supervisor.
 
 ## Second reading
 

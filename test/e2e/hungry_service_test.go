@@ -5,7 +5,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // callHungryService sends a service that keeps nothing a call that it has too little memory for, and then a small one.
@@ -33,6 +32,5 @@ func TestASupervisedServiceOutlivesACallThatItHasNoMemoryFor(t *testing.T) {
 }
 
 func TestAnUnsupervisedServiceOutlivesACallThatItHasNoMemoryFor(t *testing.T) {
-	knownbug.Fails(t, `(?s)one call has ended the service.*out of memory`)
 	callHungryService(t, "serve()")
 }

@@ -30,6 +30,7 @@ func describe(err error) string {
 // fail climbs the ladder for a process whose step ended in an error: its
 // supervisor, that one's parents, and then the job.
 func (c *Cell) fail(p *process, err error) {
+	undo := c.step.undo
 	c.abandon()
 	exhausted := 0 // the highest supervisor that has given up
 	for handle := p.supervisor; handle != 0; handle = c.supervisors.of(handle).parent {
@@ -46,6 +47,10 @@ func (c *Cell) fail(p *process, err error) {
 			victims = c.resetSubtree(root, handle)
 		}
 		c.restart(victims, handle, p, err)
+		return
+	}
+	if undo != nil && reasonFor(err) == reprisev1.Reason_REASON_LIMIT {
+		c.failOnlyCall(p, undo, err)
 		return
 	}
 	c.failJob(p.pid, err)

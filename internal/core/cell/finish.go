@@ -111,6 +111,7 @@ func (c *Cell) end(e ending) {
 	}
 	c.tell(request)
 	for r := range c.holdings {
+		c.noteSpread(r, r.window.start <= c.now)
 		c.logReservation(kind, r, noReason, e.fault)
 	}
 	for r := range c.reservations.all {

@@ -299,6 +299,9 @@ func (c *Cell) lendWithoutWindow(handle uint64, cmd *command) bool {
 
 func (c *Cell) lend(r *reservation, device string, cmd *command, index int) {
 	o := c.loan.outcomes.take(index)
+	if p := c.processes.get(cmd.process); p != nil && c.rules.ForgivesLentRestarts() {
+		c.supervisors.restarts.Delete(uint64(c.supervisors.rootOf(p.supervisor))) // The outcome stands for time that does not pass here.
+	}
 	borrowed := &reprisev1.Borrowed{
 		Process: cmd.process, Reservation: r.id, Command: cmd.id, FromJob: o.job, FromCommand: o.command, Device: cmp.Or(o.device, device),
 		Request: jsonPayload(cmd.json),

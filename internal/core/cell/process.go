@@ -51,7 +51,7 @@ type process struct {
 	timer
 
 	mailbox mailbox
-	// A ready process is woken with handed if that is set, and otherwise with answer.
+	// A ready process is woken with handed if that is set, and otherwise with answer. Beside a large call, that is the deadline of its recv.
 	handed    *message
 	answer    vm.Value
 	nextReady *process
@@ -112,6 +112,9 @@ func (q *readyQueue) pop() *process {
 }
 
 func (c *Cell) makeReady(p *process) {
+	if p.at != 0 && c.isLargeCall(p.handed) {
+		p.answer = vm.Int(int64(p.at))
+	}
 	c.timers.cancel(&p.timer)
 	p.cause = c.cause
 	if p.state != stateReady {

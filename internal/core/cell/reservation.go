@@ -375,7 +375,7 @@ func (c *Cell) release(r *reservation) { c.giveBack(r, noReason, reprisev1.Reaso
 // giveBack releases a reservation, with one reason for the log and one for its holder.
 func (c *Cell) giveBack(r *reservation, logged, told reprisev1.Reason) {
 	if r != nil && r.replaceable() {
-		c.leave(r)
+		c.releaseLost(r)
 	}
 	if r == nil || !r.held() {
 		return
@@ -412,6 +412,7 @@ func (c *Cell) conclude(r *reservation, state reservationState, reason reprisev1
 }
 
 func (c *Cell) concludeWith(r *reservation, state reservationState, reason reprisev1.Reason, commandsOpen bool) {
+	c.noteSpread(r, r.window.start <= c.now)
 	c.endPause(r)
 	if state == revoked {
 		c.leaveUnanswered(r)
@@ -449,7 +450,7 @@ func (r *reservation) expire(c *Cell) {
 		c.repeatRequest(r)
 	case r.pending():
 		c.retry(r)
-	case r.loss == kept || r.loss == leaving:
+	case r.onlyPlace():
 		c.forfeit(r.id)
 		c.abandonPlace(r)
 	case r.state == granted && c.now < r.window.end && r.turn != nil && r.window.agent != lender:
@@ -473,7 +474,7 @@ func (c *Cell) endWindow(r *reservation) {
 
 // closed handles the agent's word that a window has produced all that it will.
 func (c *Cell) closed(r *reservation, item *model.Item) {
-	if r.loss == kept || r.loss == leaving {
+	if r.onlyPlace() {
 		return
 	}
 	if idle, said := model.IdlenessOf(item.Payload); said {

@@ -21,6 +21,7 @@ const (
 	returned      // asked for or granted again, unknown to the program
 	leaving       // given up, but a booking in this epoch can still have it
 	reused        // returned, and the program has run a command in it
+	parked        // it does not come back, but a booking can have it until its end
 )
 
 // maxLostTried bounds the search for the window that a booking replaces.
@@ -28,6 +29,11 @@ const maxLostTried = 64
 
 // replaceable reports whether a new booking may take the reservation's place.
 func (r *reservation) replaceable() bool { return r.loss != notLost && r.loss != reused }
+
+// onlyPlace reports whether all that is left of it is its place in the calendar.
+func (r *reservation) onlyPlace() bool {
+	return r.loss == kept || r.loss == leaving || r.loss == parked
+}
 
 // restOnly reports whether its requests ask for what is left of its own window, and nothing else.
 func (r *reservation) restOnly() bool { return r.loss == returned || r.loss == reused }
@@ -105,6 +111,21 @@ func (c *Cell) deviceReturned(id uint64) {
 // rememberRevoked lets results that are under way be rejected for the right reason, once the reservation has a new id.
 func (c *Cell) rememberRevoked(r *reservation) {
 	c.share(&journalpb.Shared{Id: r.id, Agent: uint32(r.window.agent), End: int64(c.now), Revoked: true})
+}
+
+// releaseLost follows a program's release of a replaceable window.
+func (c *Cell) releaseLost(r *reservation) {
+	switch {
+	case c.m.Rules().FollowsOutages() || !c.rules.ParksEldersWindows():
+		c.leave(r)
+	case r.loss == kept:
+		c.setLoss(r, parked)
+	case r.loss == returned:
+		c.letGo(r)
+		c.keep(r.id)
+		c.setLoss(r, parked)
+		c.timers.set(r, max(r.window.end, c.now))
+	}
 }
 
 // leave gives up a replaceable window at the next marker.

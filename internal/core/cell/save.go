@@ -268,7 +268,7 @@ func (c *Cell) walkState(k *codec, r *reservation) {
 		return
 	}
 	k.flags(&r.pinned, &r.awaited, &r.takesRest, &r.stalled)
-	bounded(k, &r.loss, notLost, reused)
+	bounded(k, &r.loss, notLost, parked)
 	numbers(k, &r.lostAt, &r.waitingSince)
 	bounded(k, &r.party.first, 0, r.handle)
 	bounded(k, &r.party.size, 0, model.MaxTogether)
@@ -354,8 +354,7 @@ func (c *Cell) walkSchedule(k *codec) {
 	}
 	numbers(k, &stepping, &c.step.spawns)
 	c.step.process = c.processes.get(stepping)
-	// Freezing the globals is charged after the top level's last check of fuel, so a step can be past MaxStepFuel.
-	bounded(k, &c.step.fuel, 0, maxCounter)
+	c.step.walkFuel(k)
 	list(k, &c.step.effects, func(e *effect) {
 		bounded(k, &e.kind, effectSend, effectKindsEnd-1)
 		numbers(k, &e.target)

@@ -17,6 +17,7 @@ func (c *Cell) takeSettings(agent model.NodeID, id uint64, json []byte) {
 		text := jsonPayload(string(json))
 		c.log(&reprisev1.Record{Kind: &reprisev1.Record_Settings{Settings: &reprisev1.DeviceSettings{Reservation: id, Device: r.window.device, Value: text}}})
 		r.settings, r.noted = c.settingsValue(text.GetJson()), ""
+		c.noteSpread(r, true)
 	}
 }
 

@@ -18,6 +18,7 @@ type step struct {
 	effects []effect
 	spawns  uint64
 	cause   *Cause
+	undo    *undo
 }
 
 func (c *Cell) runnable() bool { return c.step.process != nil || c.ready.head != nil }
@@ -77,7 +78,9 @@ func (c *Cell) wake(p *process) {
 		c.payOwed(m)
 		c.logDelivery(p, m)
 		if m.kind == kindCall {
-			c.noteTaker(m.origin, p)
+			if c.noteTaker(m.origin, p); c.isLargeCall(m) {
+				c.prepareUndo(p, m)
+			}
 		}
 		if p.wait == waitMessage {
 			c.resumeWithMessage(&p.thread, m)

@@ -37,6 +37,14 @@ func (s *supervisors) of(handle int) policy {
 	return s.runs[sort.Search(len(s.runs), func(i int) bool { return s.runs[i].first > handle })-1].policy
 }
 
+// rootOf returns the highest supervisor above one, or 0 for the job.
+func (s *supervisors) rootOf(handle int) int {
+	for handle != 0 && s.of(handle).parent != 0 {
+		handle = s.of(handle).parent
+	}
+	return handle
+}
+
 func (c *Cell) sharesSupervisors() bool { return c.m.Rules().SharesSupervisors() }
 
 func (c *Cell) bytesOfRun(p policy) int64 {

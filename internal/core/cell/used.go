@@ -19,6 +19,13 @@ func (c *Cell) noteResultFrom(r *reservation) {
 	}
 }
 
+// noteSpread stands for the results that a window may have sent to other parts, which know neither its device nor its settings.
+func (c *Cell) noteSpread(r *reservation, opened bool) {
+	if r.want.spread && c.parts > 1 && r.state == granted && r.window.agent != lender && opened && c.rules.ListsSpreadDevices() {
+		c.noteResultFrom(r)
+	}
+}
+
 // tellUse tells the grid of a device and its settings, unless it has already. In that case it spends no fuel.
 func (c *Cell) tellUse(device, settings string) {
 	if !c.m.Rules().ListsDevices() || c.usesLeft == 0 {

@@ -61,9 +61,22 @@ func (c *Cell) waiting(notice *journalpb.Waiting) {
 		}
 	}
 	if anyDevice && w.at == 0 { // another device may come back first
-		c.timers.set(r, c.now+min(max(c.now-r.waitingSince, firstRetry), lastRetry))
+		c.timers.set(r, c.nextLook(r.waitingSince))
 	}
 }
+
+// nextLook returns when a request that has waited since some time asks again. The waits double, and so would
+// each answer's delay, but for set times that no look passes.
+func (c *Cell) nextLook(since model.Time) model.Time {
+	waited := c.now - since
+	due := waited + min(max(waited, firstRetry), lastRetry)
+	for set := lastRetry; set > waited && set >= firstSetLook && c.rules.LooksAtSetTimes(); set /= 2 {
+		due = min(due, set)
+	}
+	return since + due
+}
+
+const firstSetLook = lastRetry / 16
 
 func (c *Cell) tellWait(r *reservation, over bool) {
 	if c.rules.TellsUnpaidWaits() {

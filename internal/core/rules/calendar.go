@@ -45,3 +45,10 @@ func (s Set) RefundsFromTheRelease() bool { return s.Version() >= 3 }
 
 // ForgivesStaleClocks says that a stated start which was in time by its cell's clock, and is a little late at the grid, gets the rest of its window. Before, it was refused.
 func (s Set) ForgivesStaleClocks() bool { return s.Version() >= 4 }
+
+// LooksAtSetTimes says that a request for a domain that is down looks again at set times. Before, each delay of an answer doubled with every later wait.
+func (s Set) LooksAtSetTimes() bool { return s.Version() >= 5 }
+
+// ParksEldersWindows says that a program of the first semantics keeps the place of a revoked window that it releases.
+// By its own rules that call did nothing, and it could book the rest later. Before, others got the time.
+func (s Set) ParksEldersWindows() bool { return s.Version() >= 5 }

@@ -21,3 +21,7 @@ func (s Set) StartsPartsTogether() bool { return s.Version() >= 5 }
 
 // KeepsSeenHandles says that a reservation keeps its handle once book has returned. Before, a stand-in without a command lost it at its second request.
 func (s Set) KeepsSeenHandles() bool { return s.Version() >= 5 }
+
+// ForgivesLentRestarts says that a borrowed outcome clears the count of its process's last supervisor.
+// Before, failures that had been hours apart came at once, and ended a continuation of a job that had succeeded.
+func (s Set) ForgivesLentRestarts() bool { return s.Version() >= 5 }

@@ -21,3 +21,6 @@ func (s Set) CutsStreamsBlindly() bool { return s.Version() >= 5 }
 
 // FailsAtAnUntakenShot says that an open command fails if a process ends with one of its shots in its mailbox. Before, only the log showed the loss.
 func (s Set) FailsAtAnUntakenShot() bool { return s.Version() >= 5 }
+
+// UndoesLargeCalls says that a large call fails alone if its step meets a limit. Before, that could end the service.
+func (s Set) UndoesLargeCalls() bool { return s.Version() >= 5 }

@@ -229,10 +229,14 @@ func (d *dict) clear() {
 func (m *Machine) cloneDict(v Value) Value {
 	d := v.dict()
 	m.alloc(dictBytes + product(len(d.entries), entryBytes))
-	return object(v.Kind(), &dict{
+	c := &dict{
 		entries: appendBulk(m, nil, d.entries...), index: appendBulk(m, nil, d.index...),
 		live: d.live, first: d.first,
-	})
+	}
+	if m.keepsVersions {
+		c.version = d.version
+	}
+	return object(v.Kind(), c)
 }
 
 // hash gives equal hashes to equal values.

@@ -300,7 +300,6 @@ func TestADomainRequestLeavesADeviceThatStaysDown(t *testing.T) {
 	for busyFor, want := range map[int]string{1: "[q/0 2 2]", 30: "[q/0 17 30]"} {
 		t.Run(fmt.Sprint(busyFor), func(t *testing.T) {
 			tell(t, present, func(s *story) {
-				s.Lateness = 0 // The waits double, and so would any delay that is drawn.
 				job := s.start("ada", lines, nil)
 				s.start("bob", fmt.Sprintf("book('q/0', %d)", busyFor)+stay, nil)
 				s.pass(2)

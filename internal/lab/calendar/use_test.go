@@ -3,6 +3,7 @@ package calendar_test
 import (
 	"testing"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -22,6 +23,18 @@ func TestAWindowThatWaitsInVainIsNoUse(t *testing.T) {
 		}
 		if used["ada"] != 0 || used["bob"] < 19 {
 			t.Errorf("their use is %v", used)
+		}
+	})
+}
+
+// The holder's part gets no result, and cannot know what the other got.
+func TestASpreadWindowListsItsDeviceOnceItHasOpened(t *testing.T) {
+	tell(t, present, func(s *story) {
+		for lines, want := range map[string]int{"release(w)": 0, "sleep(1)": 1, "sleep(1)\nrelease(w)": 1, "sleep(4)": 1} {
+			job := s.start("ada", "if part():\n  sleep(100)\nw = book('p/0', 3, spread=True)\n"+lines, &reprisev1.JobSpec{Parts: 2})
+			if s.pass(6); len(s.Jobs[job].Devices) != want {
+				t.Errorf("after %q, the job is %v", lines, s.Jobs[job])
+			}
 		}
 	})
 }

@@ -217,6 +217,8 @@ func describeEscalation(e *reprisev1.Escalation) string {
 		text += " failed and"
 	}
 	switch e.Action {
+	case reprisev1.Action_ACTION_UNSPECIFIED:
+		text += " went back to before the call"
 	case reprisev1.Action_ACTION_NOTIFY:
 		text += fmt.Sprintf(" was told of fault %d", e.Fault)
 	case reprisev1.Action_ACTION_RESTART:

@@ -60,7 +60,7 @@ func (g *Gateway) job(ctx context.Context, id uint64) (*reprisev1.Job, error) {
 		return nil, refuse(connect.CodeNotFound, "there is no job %d that %s may see; check `reprise jobs`, or ask its owner to share it", id, access.CallerOf(ctx).User)
 	}
 	g.relyOn(ctx, id, answer.Jobs[0].Owner)
-	return answer.Jobs[0], nil
+	return withLendersMark(ctx, answer.Jobs[0], g.job)
 }
 
 // unlessLost refuses a job that was asked for by its id, and has come without its result.

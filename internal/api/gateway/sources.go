@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/study"
@@ -42,6 +43,22 @@ func (g *Gateway) nameSources(ctx context.Context, s *journalpb.Submit) error {
 	slices.Sort(s.Inherits)
 	s.Inherits = slices.Compact(s.Inherits)
 	return nil
+}
+
+// withLendersMark shows a continuation as untrusted if its source was marked after it began.
+// Only releases that named no submitter made marks, and later ones continue no job that has one.
+func withLendersMark(ctx context.Context, job *reprisev1.Job, read func(context.Context, uint64) (*reprisev1.Job, error)) (*reprisev1.Job, error) {
+	if job.SubmittedBy != nil || job.Mismatch != nil || job.Spec.GetContinues() >= job.Id {
+		return job, nil
+	}
+	lender, err := ifReadable(ctx, job.Spec.GetContinues(), read)
+	if err != nil {
+		return nil, err
+	} else if lender.GetMismatch() != nil {
+		job = proto.CloneOf(job)
+		job.Mismatch = lender.Mismatch
+	}
+	return job, nil
 }
 
 // ifReadable returns nil if the caller has no such job.

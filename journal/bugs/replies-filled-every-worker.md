@@ -10,4 +10,8 @@
 
 **Test.** `TestRepliesBeyondThePurseWaitOnTheDiskAndReachEachLeader` in `internal/exec/worker/vouch`.
 
-**Cost and limits.** A reply on the disk takes a round trip more. If the disk is full too, it stays in memory.
+**Cost and limits.** A reply on the disk takes a round trip more.
+
+**With a full disk** they still stayed in memory, and workers reached 1.5 GiB. Such a reply now stops the worker's parts from growing until it has passed, as a crossing does, or until the disk has room. Once it has passed it is let go.
+A later leader is told that the copy lacks its epoch, so gateways read it from the logs, and agents hear of a loss. Workers then peaked at 670 MiB.
+See `TestRepliesWithNoRoomAnywhereStopTheCellsUntilTheyPass` and `TestRepliesThatHadNoRoomGoToADiskThatIsFreed`.

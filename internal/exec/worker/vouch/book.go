@@ -42,6 +42,8 @@ type Book struct {
 	streams, due []*stream
 	// The book has no crossing through settled, and no reply through after. The present leader needs no reply through covered.
 	settled, after, covered model.Epoch
+	// Some replies through the epoch shed had no room, and were let go once they had passed. No later leader can be given those.
+	shed model.Epoch
 
 	load load
 	// replyBytes includes the replies on the disk, which onDisk counts. crossingBytes is in memory.
@@ -76,7 +78,7 @@ func (b *Book) AddCrossing(c Crossing) {
 	if c.Epoch <= b.settled {
 		return
 	}
-	o := output{epoch: c.Epoch, weight: weightOf(&c.Input), packed: pack(&c.Input), shelved: c.Shelved}
+	o := output{epoch: c.Epoch, weight: weightOf(&c.Input), packed: pack(&c.Input), shelved: c.Shelved, unkept: c.Unkept}
 	if o.mark = gate.Mark(o.packed); len(c.Body) > packedBytes || c.Shelved != nil || c.Last || c.Unkept {
 		o.packed, o.crossing = nil, b.keepApart(c)
 	}
@@ -107,13 +109,44 @@ func (b *Book) AddReply(reply *meshpb.Output) {
 		if o.shelved = b.Shelve(o.packed); o.shelved != nil {
 			o.packed = nil
 			b.onDisk++
+		} else {
+			o.unkept = true
+			b.purse.Force(model.CellID(reply.Cell).Lane(), int64(size))
 		}
 	}
 	b.purse.Keep(int64(len(o.packed)))
 	b.add(gate.StreamID{Cell: model.CellID(reply.Cell), Channel: gate.Replies}, reply.Number, o)
 }
 
-func (b *Book) dropReply(o *output) {
+// shelveUnkept tries the disk again for a stream's unkept replies, and reports whether that may have more room.
+func (b *Book) shelveUnkept(s *stream) bool {
+	for i := s.passed; s.Channel == gate.Replies && i < len(s.outputs); i++ {
+		if o := &s.outputs[i]; o.unkept {
+			shelved := b.Shelve(o.packed)
+			if shelved == nil {
+				return false
+			}
+			b.purse.Arrived(s.lane(), shelved.Size())
+			b.purse.Keep(-shelved.Size())
+			o.packed, o.shelved, o.unkept = nil, shelved, false
+			b.onDisk++
+		}
+	}
+	return true
+}
+
+// shedPassed lets go of a stream's replies that have passed, if one of those from some place on is unkept.
+func (b *Book) shedPassed(s *stream, from int) {
+	if s.Channel == gate.Replies && slices.ContainsFunc(s.outputs[from:s.passed], func(o output) bool { return o.unkept }) {
+		b.shed = max(b.shed, s.outputs[s.passed-1].epoch)
+		b.finish(s, s.passed)
+	}
+}
+
+func (b *Book) dropReply(s *stream, o *output) {
+	if o.unkept {
+		b.purse.Arrived(s.lane(), int64(len(o.packed)))
+	}
 	b.purse.Keep(-int64(len(o.packed)))
 	if b.replyBytes -= len(o.packed); o.shelved != nil {
 		b.replyBytes -= int(o.shelved.Size())
@@ -143,7 +176,9 @@ func (b *Book) SetTerm(term uint64) {
 	if term == b.term {
 		return
 	}
-	b.term, b.covered = term, 0
+	if b.term, b.covered = term, 0; b.shed > b.after {
+		b.Forget(b.settled, b.shed)
+	}
 	for _, s := range b.streams {
 		for i := s.done; s.Channel == gate.Replies && i < s.passed; i++ {
 			b.load.add(s.StreamID, s.outputs[i].weight)
@@ -164,8 +199,9 @@ func (b *Book) Hear(m *meshpb.Passed, now time.Duration) {
 		if s == nil {
 			continue
 		}
-		before := s.passed + s.done
+		passed, before := s.passed, s.passed+s.done
 		b.pass(s, s.countTo(news.Passed))
+		b.shedPassed(s, passed)
 		if b.finish(s, s.countTo(news.Stamped)); s.passed+s.done > before {
 			s.attempt = attempt{passed: s.passed, sent: s.sent, repeatAt: now + firstWait}
 		}
@@ -211,7 +247,7 @@ func (b *Book) finish(s *stream, n int) {
 	for b.pass(s, n); s.done < n; s.done++ {
 		o := &s.outputs[s.done]
 		if s.Channel == gate.Replies {
-			b.dropReply(o)
+			b.dropReply(s, o)
 		} else {
 			b.crossingBytes -= len(o.packed)
 			weight += o.weight
@@ -255,10 +291,12 @@ func (b *Book) Forget(settled, delivered model.Epoch) {
 
 // Review has the streams that stand still repeated, and reports whether any is still open. It returns an error if the copy must start again.
 func (b *Book) Review(now time.Duration, verified model.Epoch) (open bool, _ error) {
+	tryDisk := !b.purse.Fits(0)
 	for _, s := range b.streams {
 		if !s.open() {
 			continue
 		}
+		tryDisk = tryDisk && b.shelveUnkept(s)
 		if err := s.checkStuck(now, verified); err != nil {
 			return true, err
 		}

@@ -278,6 +278,62 @@ func TestRepliesBeyondThePurseWaitOnTheDiskAndReachEachLeader(t *testing.T) {
 	}
 }
 
+func TestRepliesWithNoRoomAnywhereStopTheCellsUntilTheyPass(t *testing.T) {
+	const memory, count, epoch = 20 << 20, 30, 7
+	payload := &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, 120<<10)}}
+	pools := []*budget.Pool{budget.New(memory, nil), budget.New(memory, nil)}
+	var books []*Book
+	for _, pool := range pools {
+		b := New(pool.NewPurse(), 1, 0)
+		b.Shelve, books = func([]byte) stored.Bytes { return nil }, append(books, b)
+		for number := range uint64(count) {
+			b.AddReply(&meshpb.Output{Cell: uint64(cell), Number: number + 1, Epoch: epoch, Payload: payload})
+		}
+	}
+	vouch := func(term uint64) *gate.Gate {
+		leader := gate.New(term, 0)
+		for i, b := range books {
+			b.SetTerm(term)
+			m := &meshpb.Vouch{Shard: uint32(cell.Shard())}
+			_, m.Coverage = b.Progress(0)
+			if err := b.Runs(time.Second, false, func(run *gate.Run) { run.AddTo(m) }); err != nil {
+				t.Fatal(err)
+			}
+			leader.Take(model.NodeID(i+1), m)
+		}
+		return leader
+	}
+	if !pools[0].Jammed() {
+		t.Error("the cells may go on replying")
+	}
+	first := vouch(1)
+	answer := first.Answer(cell.Shard())
+	for _, b := range books {
+		b.Hear(answer, time.Second)
+	}
+	if passed := len(first.Drain().Replies); passed != count || pools[0].Jammed() || pools[0].Kept() != 0 {
+		t.Errorf("after %d replies have passed, %d bytes are still held", passed, pools[0].Kept())
+	}
+	if lacks := vouch(2).Abandon(cell.Shard(), len(books), epoch); lacks != epoch {
+		t.Errorf("the next leader sends its listeners to the logs through epoch %d", lacks)
+	}
+}
+
+func TestRepliesThatHadNoRoomGoToADiskThatIsFreed(t *testing.T) {
+	pool := budget.New(20<<20, nil)
+	b := New(pool.NewPurse(), 1, 0)
+	b.Shelve = func([]byte) stored.Bytes { return nil }
+	b.AddReply(&meshpb.Output{Cell: uint64(cell), Number: 1, Epoch: 1, Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: make([]byte, 3<<20)}}})
+	_ = b.Runs(time.Second, false, func(*gate.Run) {})
+	if _, err := b.Review(time.Second, 0); err != nil || !pool.Jammed() {
+		t.Fatalf("the cells go on beside a full disk: %v", err)
+	}
+	b.Shelve = func(packed []byte) stored.Bytes { return stored.Memory(packed) }
+	if _, err := b.Review(2*unkeptFor, 0); err != nil || pool.Jammed() || pool.Kept() != 0 || b.OnDisk() != 1 {
+		t.Errorf("%d bytes stay in memory: %v", pool.Kept(), err)
+	}
+}
+
 func TestACopyStartsAgainOverAnOutputThatCannotPass(t *testing.T) {
 	for name, c := range map[string]struct {
 		disputed, unkept bool

@@ -26,6 +26,8 @@ type output struct {
 	shelved stored.Bytes
 	// travelling says that its body has been read from the disk, and counts in the purse.
 	travelling bool
+	// unkept says that it had room neither in the purse nor on the disk.
+	unkept bool
 }
 
 type stream struct {
@@ -81,7 +83,7 @@ func (s *stream) checkStuck(now time.Duration, verified model.Epoch) error {
 	switch next := &s.outputs[s.passed]; {
 	case s.disputedAt != 0 && now-s.disputedAt > disputeFor && next.epoch <= verified:
 		return fmt.Errorf("the copies of %v differ in what it has sent, and no third has decided; a worker may have bad memory", s.Cell)
-	case next.crossing != nil && next.crossing.Unkept && now-s.waitingAt > unkeptFor:
+	case next.unkept && now-s.waitingAt > unkeptFor:
 		return fmt.Errorf("the messages of %v have room to wait neither in memory nor on the disk; free some of the worker's disk", s.Cell)
 	}
 	return nil

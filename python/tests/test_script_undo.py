@@ -1,6 +1,10 @@
 """A resume finds the files as its job first did, unless they may have another's work."""
 
+import signal
+import threading
+
 import pytest
+from script_runs import job_of
 
 HEAD = """
 import logging, multiprocessing, numpy as np, subprocess, time
@@ -36,6 +40,12 @@ CASES = {
     "a step's log": (
         "logging.basicConfig(filename='rows'), reprise.step(lambda: logging.error(1))(), stop(); print(*rows())",
         "ERROR:root:1",
+    ),
+    "a buffer that a pool inherits": (
+        "def work(n): reprise.step(abs)(n)\n"
+        "with open('rows', 'w') as file: print(1, file=file), multiprocessing.Pool(2).map(work, [1])\n"
+        "stop(); print(*rows())",
+        "1",
     ),
     "a pool's rows": ("multiprocessing.Pool(2).map(add, [1] * 9), stop(); print(len(rows()))", "9"),
     "a step's pool": ("reprise.step(lambda: multiprocessing.Pool(2).map(add, [1]))(), stop(); print(*rows())", "1"),
@@ -104,3 +114,30 @@ print(*(open("table").read() + open("log").read()).split(), len(rows()), len(os.
 def test_a_resume_has_what_steps_printed_logged_and_wrote_in_compiled_code(scripts, tmp_path, moves):
     last = scripts.resume(scripts.run(HEAD + UNNAMED).job, folder=tmp_path if moves else None)
     assert last.lines == ["0 1 2 3 4 5 1 2 4 5 4 4 4"], last.stderr
+
+
+def test_a_resume_waits_for_the_earlier_start_to_stop_writing(scripts):
+    source = """
+is_first = not (notes / "began").exists() and not (notes / "began").touch()
+row(1), client.devices(), print("began")
+while is_first: add(2), time.sleep(0.001)
+time.sleep(2), print(*rows())
+"""
+    earlier = scripts.start(scripts.write(HEAD + source))
+    job, _ = job_of(earlier), earlier.stdout.readline()
+    earlier.send_signal(signal.SIGSTOP)
+    threading.Timer(2, earlier.send_signal, [signal.SIGCONT]).start()
+    assert scripts.resume(job).lines == ["began", "1"]
+    earlier.communicate()
+
+
+def test_a_moved_job_has_a_file_that_was_written_under_a_temporary_name(scripts, tmp_path):
+    first = scripts.run("""
+        import tempfile
+        @reprise.step
+        def write():
+            with tempfile.NamedTemporaryFile("w", dir=".", delete=False) as file: file.write("1")
+            os.replace(file.name, "rows")
+        write(), client.devices(), crash(), print(open("rows").read())
+    """)
+    assert scripts.resume(first.job, folder=tmp_path).lines == ["1"]

@@ -12,6 +12,7 @@ from typing import Any
 
 from . import ledger
 from .hooks import wrap
+from .versions import version_of
 
 _texts: dict[weakref.ref[io.TextIOWrapper], Path] = {}
 
@@ -46,7 +47,14 @@ def install(take: Callable[[Path, memoryview, bool], None]) -> None:
         raw, is_text = getattr(getattr(file, "buffer", file), "raw", None), isinstance(file, io.TextIOWrapper)
         if not raw or isinstance(raw.name, int) or not ("a" in raw.mode or (is_text and raw.writable())):
             return file
-        if ledger.homes_of(path := Path(os.path.abspath(os.fsdecode(raw.name)))) and raw.seekable():  # noqa: PTH100
+        path = Path(os.path.abspath(os.fsdecode(raw.name)))  # noqa: PTH100
+        # With an opener, as for a temporary file, the name may be another file's.
+        if (
+            ledger.homes_of(path)
+            and (it := version_of(path))
+            and it.is_file
+            and it.inode == os.fstat(raw.fileno()).st_ino
+        ):
             held: Any = weakref.ref(raw)
 
             def write(data: Any) -> int:
@@ -61,3 +69,4 @@ def install(take: Callable[[Path, memoryview, bool], None]) -> None:
 
     wrap(io, "open", open_watched)
     builtins.open = io.open
+    os.register_at_fork(before=flush)  # A step in the child would otherwise write the buffers a second time.

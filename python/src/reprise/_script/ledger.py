@@ -14,12 +14,14 @@ A line has a file's name, one of these words, and its details:
 - ``undone``: it is as the job found it.
 """
 
+import fcntl
 import io
 import json
+import os
 import shutil
 import time
 from contextlib import suppress
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path
 
 from . import contents, host
@@ -33,6 +35,7 @@ LINES, FOUND = "lines", "found"
 _MAX_COPIED_BYTES = 1 << 20
 # A file that changes later than this after the job has opened it may have another's work.
 _WRITING_NS = 5_000_000_000
+_STOPPING_S = 10
 
 script_pid = 0
 """That of the script's first process."""
@@ -59,12 +62,31 @@ def copy_of(path: Path) -> Path:
     return Path(home, NAME, FOUND, host.digest(ascii(str(path.relative_to(home)))).hex()[:20])
 
 
+@cache
+def _hold(lines: Path) -> None:
+    """Locks the ledger until this process ends."""
+    with suppress(OSError):  # The file system has no locks.
+        fcntl.flock(os.open(lines, os.O_RDWR | os.O_CREAT, 0o666), fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+
+def await_earlier_start(home: str) -> None:
+    """That stops once it hears of this one, unless it is paused."""
+    deadline = time.monotonic() + _STOPPING_S
+    with suppress(OSError), unwatched(), Path(home, NAME, LINES).open("r+b") as lines:
+        while time.monotonic() < deadline:
+            with suppress(BlockingIOError):
+                fcntl.flock(lines, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return
+            time.sleep(0.02)
+
+
 def write(path: Path, *words: object) -> None:
     if not (home := _home_of(path)):
         return
     with suppress(OSError), unwatched():  # Without the line, the change passes for another's.
         if not (lines := Path(home, NAME, LINES)).exists():
             (lines.parent / FOUND).mkdir(parents=True, exist_ok=True)
+        _hold(lines)
         with io.FileIO(lines, "a") as file:
             file.write(b"\n" + json.dumps([str(path)[len(home) :].lstrip("/"), *words]).encode())
 

@@ -106,6 +106,7 @@ def _lines(home: str) -> Iterator[tuple[Path, str, list[Any]]]:
 
 def _histories(home: str) -> dict[Path, _History]:
     found: dict[Path, _History] = {}
+    ledger.await_earlier_start(home)
     for path, word, details in _lines(home):
         if path not in found:
             first = Version(*details[0]) if details and isinstance(details[0], list) else None
@@ -126,6 +127,7 @@ def _histories(home: str) -> dict[Path, _History]:
 
 @cache
 def _folder_aside(home: str) -> Path:
+    host.tell("note", name=f"Until the script has rewritten its files, they are set aside in {ledger.NAME}.")
     return Path(tempfile.mkdtemp(prefix="aside-", dir=Path(home, ledger.NAME)))
 
 

@@ -362,6 +362,19 @@ func TestSmallEntriesDoNotFillTheCache(t *testing.T) {
 	}
 }
 
+func TestCatchingUpIsNotCountedAsLoad(t *testing.T) {
+	log, began := open(t, disk.NewMem(1)), Logged()
+	fill(t, log, 10)
+	before := Logged()
+	var entries []Entry
+	for index := uint64(11); index < 2000; index++ {
+		entries = append(entries, entry(0, index, 1))
+	}
+	if must(t, log.commit([]*Write{{Entries: entries}})); before == began || Logged() != before {
+		t.Errorf("new entries counted as %d bytes, and old ones as %d", before-began, Logged()-before)
+	}
+}
+
 func TestReadersRunBesideTheWriter(t *testing.T) {
 	log := open(t, disk.NewMem(1))
 	fill(t, log, 1)

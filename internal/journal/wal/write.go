@@ -51,6 +51,7 @@ func (l *Log) commit(writes []*Write) error {
 	if err := l.append(batch); err != nil {
 		return err
 	}
+	countLogged(writes)
 	if l.publish(batch, writes) {
 		// Damage to the last batch passes for a torn write, so follow this one with another before relying on it to delete files.
 		lane := writes[0].Lane
@@ -83,7 +84,6 @@ func (l *Log) append(batch []record) error {
 	switch {
 	case err == nil:
 		l.synced = l.size + len(l.buffer)
-		logged.Add(uint64(len(l.buffer)))
 		return nil
 	case l.synced == 0:
 		return errors.Join(err, l.Close(), l.fs.Remove(fileName(segmentPattern, l.segment)))

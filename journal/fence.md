@@ -50,6 +50,8 @@ A leader's own slow disk no longer shows in the routes, because neither the feed
 - If two workers of a shard are silent for a second, the lane goes on without their promises, or it would accept no input until they returned. Both may then go back, as when a partition leaves them with the old leader.
   If no shard has two promises, no route could end anyway, so the wait is a second for each 16 MiB since the last checkpoint, up to 3 s. After that the mesh gives up their connections.
   With `corvane --scale 0.2` on 8 busy cores, a cut of 1.6 s then stalled routes for 2.3 s instead of 8.8. Letting the copies that go back share one feed, by itself, gave 8.2: they wait for cores.
+  The stall is the time that they need to run all since the checkpoint again, which bytes underrate: at `--scale 0.1`, cuts of 1.6 and 2.8 s stalled routes for 4.6 and 8.6 s. Always waiting 3 s gave 1.9 and 8.3 s, in one run.
+  That only moves the line, and accepts no input meanwhile, so it was not kept. `TestWorkersThatAreCutOffWithTheirLeaderDoNotGoBackTogether` is marked as expected to fail.
 - While a lane is down, relays pass only commands of epochs whose end the copy knows to be committed, if it has run any uncommitted entry.
 
 ## The model

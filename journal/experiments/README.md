@@ -41,3 +41,5 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 [semantics-4-checker.patch](semantics-4-checker.patch) also applies to the outside checker. It adds scenarios, checks and planted errors for the rules of semantics 4 ([promise-check-4](../promise-check-4.md)), for cursors, the queue and scripts ([promise-check-5](../promise-check-5.md)), for files, zones, repair, overload, sweeps and search ([promise-check-6](../promise-check-6.md)), and for the horizon, restores, plans, sign-on and joining ([promise-check-7](../promise-check-7.md)).
 
 [ported-cases.patch](ported-cases.patch) applies to the outside cases of earlier bugs. It lets them reach their faults under semantics 4 ([earlier-bugs-checked](../earlier-bugs-checked.md)).
+
+[ported-long-record-case.patch](ported-long-record-case.patch) applies to the outside case of a long record. Its script told a first start by a list that its steps fill, which a resume now restores, so it killed itself at every start.

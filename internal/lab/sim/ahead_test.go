@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // orphaning is a run on three workers in which lane 1's leader dies, after its last entries have reached only the workers.
@@ -98,6 +99,16 @@ func TestANewLeaderWaitsOutAStallOfAllWorkers(t *testing.T) {
 	o.dropFences(func(model.NodeID) bool { return o.net.Now() < orphanedAt+800*time.Millisecond })
 	if mustKeepPromises(t, o.world); len(o.wentBack) > 0 {
 		t.Errorf("%v went back", o.wentBack)
+	}
+}
+
+func TestWorkersThatAreCutOffWithTheirLeaderDoNotGoBackTogether(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "routes wait for one of them")
+	o := orphan(1)
+	o.dropFences(func(model.NodeID) bool { return o.net.Now() < orphanedAt+2*time.Second })
+	if mustKeepPromises(t, o.world); len(o.wentBack) > 1 {
+		t.Errorf("%v went back, and routes wait for one of them", o.wentBack)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/platform/fair"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const (
@@ -86,6 +87,15 @@ func TestAFloodIsHeldToCapacity(t *testing.T) {
 	}
 	if w.run(5*time.Second, capacity); len(w.cells) > 0 {
 		t.Errorf("%d cells are still watched after the flood", len(w.cells))
+	}
+}
+
+func TestASteepFloodIsNotTakenWhole(t *testing.T) {
+	knownbug.Fails(t, "of work were taken")
+	var w worker
+	hog := w.add(1, "hog", 50*capacity)
+	if w.run(5*time.Second, capacity); hog.longest > 10*capacity {
+		t.Errorf("%d s of work were taken", hog.longest/capacity)
 	}
 }
 

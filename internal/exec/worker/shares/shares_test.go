@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // job is a model of a busy cell. Its ceiling holds from the logical time at which it was asked for.
@@ -179,6 +180,19 @@ func TestCellsThatAreFloodedWithMessagesAreSlowedInTheEnd(t *testing.T) {
 	}
 	if !lifted {
 		t.Error("the ceilings stayed after the worker had caught up")
+	}
+}
+
+func TestBusyCellsThatGetMessagesDoNotHoldUpTheHashes(t *testing.T) {
+	knownbug.Fails(t, "the hashes wait")
+	w := newWorker(2, jobs(8, "owner", 1000, 1))
+	for _, j := range w.jobs {
+		j.inputs = 1
+	}
+	for range 20 {
+		if _, lag := w.run(time.Second, false); lag > 2*time.Second {
+			t.Fatalf("the hashes wait for %v", lag)
+		}
 	}
 }
 

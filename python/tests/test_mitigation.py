@@ -183,6 +183,16 @@ def test_a_fits_slopes_are_its_derivatives(name):
     assert pytest.approx(fit.slopes, abs=0.02) == (nudged.values - fit.values).T / 1e-5
 
 
+@pytest.mark.parametrize("factors", [(1, 1.1), (1, 1.2, 1.4), (1, 1.5, 2)])
+@pytest.mark.parametrize("size", [0.08, 0.12, 0.2, 0.3, 0.5, 0.9])
+def test_close_noise_factors_do_not_inflate_a_term(factors, size):
+    factors, at, error = np.array(factors), np.zeros(1), 1 / 64
+    values = size * np.exp(-0.15 * factors) + np.random.default_rng(1).normal(0, error, (20_000, len(factors)))
+    curve, line = (fitted(name, factors, values, 0 * values + error, at).values for name in ("exponential", "linear"))
+    found = np.where(np.isfinite(curve), curve, line)
+    assert abs(found.mean() - size) < 0.25 * line.std()
+
+
 def modelled(command, random, values):
     """Two qubits are both 1 with a chance that decays to a half. A 1 is misread often, and both qubits together."""
     signal, rows = values * 0.95 ** command.program.count("cx ") if "cx " in command.program else 1, []

@@ -142,7 +142,6 @@ def test_a_command_that_keeps_losing_its_shots_to_moves_is_given_up(client, admi
     assert batch.result(60)[0].error == "revoked"
 
 
-@pytest.mark.known_bug("TimeoutError: session .* is still busy")
 def test_a_session_that_may_move_leaves_a_device_that_fails_between_two_turns(client, admin, fail, request):
     for provider in ("alpha", "beta"):
         admin.tune(provider, shot_s=0.001)
@@ -156,7 +155,22 @@ def test_a_session_that_may_move_leaves_a_device_that_fails_between_two_turns(cl
         fail(device)
         for provider in ("alpha", "beta"):
             admin.tune(provider, shot_s=0.000002)
-        assert batch.result(5)[0].ok
+        assert batch.result(60)[0].ok
+
+
+def test_a_session_that_may_move_waits_for_a_device_that_is_only_busy(client, admin, request):
+    for provider in ("alpha", "beta"):
+        admin.tune(provider, shot_s=0.001)
+        request.addfinalizer(lambda provider=provider: admin.tune(provider, shot_s=0.000002))
+    session = client.session(seconds=1, move=True)
+    request.addfinalizer(session.cancel)
+    batch = session.submit([BELL], shots=100_000, stream=True)
+    device = eventually(lambda: next((each.device for each in session.job.commands() if each.streamed), None))
+    with client.book(device, 600) as rival:
+        rival.run(BELL, shots=3000, timeout=60)
+        for provider in ("alpha", "beta"):
+            admin.tune(provider, shot_s=0.000002)
+    (outcome,) = batch.result(60)
     session.cancel(), session.job.wait(60)
-    if {event["rule"] for event in events(session.job, "detached")} & {"revoked", "window_missed"}:
-        pytest.skip("a stall took one of its turns, which frees it to move")
+    stalled = {event["rule"] for event in events(session.job, "detached")} & {"revoked", "window_missed"}
+    assert outcome.ok and (outcome.device == device or stalled)

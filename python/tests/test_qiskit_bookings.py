@@ -1,5 +1,6 @@
 """Qiskit in booked windows, and what is left after a timeout or a cancellation."""
 
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 import cirq
@@ -162,3 +163,14 @@ def test_the_backend_of_a_session_that_may_move_names_no_device(client):
         assert get_backend(booking).name == "reprise:" + booking.hold().device
     with client.session("quantum") as session:
         assert get_backend(session).name == "reprise:" + session.hold().device
+
+
+@pytest.mark.parametrize("first", [1, 2])
+def test_a_sessions_first_job_decides_whether_a_narrow_booking_will_do(client, monkeypatch, first):
+    listed = [replace(each, size=1) if each.name == DEVICE else each for each in client.devices()]
+    monkeypatch.setattr(client, "devices", lambda: listed)
+    with client.book(DEVICE, 3600) as booking, get_backend(client=client).session() as backend:
+        jobs = [backend.run(QuantumCircuit(n).measure_all(inplace=False), tags={"n": str(n)}) for n in (first, 1, 2)]
+        (device,), (session,) = {job.result(60).device for job in jobs}, {job.batch.session.id for job in jobs}
+    assert (device == DEVICE) == (session == booking.id) == (first == 1)
+    assert client.job(session).wait(60).state == "succeeded"

@@ -7,11 +7,12 @@ import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Gate, Parameter
 from qiskit.circuit.classical import expr
-from qiskit.circuit.library import get_standard_gate_name_mapping
+from qiskit.circuit.library import RYGate, RZGate, UnitaryGate, get_standard_gate_name_mapping
 from qiskit.primitives import StatevectorEstimator
-from qiskit.quantum_info import Statevector, hellinger_distance
+from qiskit.quantum_info import Operator, Statevector, hellinger_distance
 
 from reprise.qiskit import Estimator, Sampler, get_backend
+from reprise.qiskit.controls import as_meant
 from reprise.qiskit.errors import CannotRun
 from reprise.qiskit.export import command_of
 
@@ -143,3 +144,23 @@ def test_a_controlled_subclass_is_not_taken_for_the_standard_gate_of_its_name(cl
     circuit.append(Flip("z", 1, []).control(annotated=False), [0, 1])
     circuit.measure_all()
     assert get_backend(client=client).run(circuit, shots=10).result().get_counts() == {"11": 10}
+
+
+@pytest.mark.parametrize("kind", ["redefined", "renamed", "unitary", "matrix"])
+def test_a_controlled_subclass_of_a_library_gate_keeps_its_meaning(kind):
+    class Redefined(RZGate):
+        def _define(self):
+            self.definition = QuantumCircuit(1)
+            self.definition.ry(2.0, 0)
+
+    class Matrix(Gate):
+        def __array__(self, dtype=None, copy=None):
+            return RYGate(2.0).to_matrix()
+
+    gate = Redefined(2.0)
+    if kind != "redefined":
+        gate = {"renamed": RYGate(2.0), "unitary": UnitaryGate(RYGate(2.0)), "matrix": Matrix("z", 1, [])}[kind]
+        gate.name = "z"
+    assert Operator(as_meant(Gate.control(gate, 2, annotated=False))) == Operator(
+        RYGate(2.0).control(2, annotated=False)
+    )

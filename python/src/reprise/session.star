@@ -536,7 +536,7 @@ def serve(args, window, door):
             if "leave" in m.value:
                 leave_for_good(state, args)
             return m.value["close"]
-        elif "absent" in m.value:
+        elif "absent" in m.value or "down" in m.value:
             put_off(state, m)
         elif "cancel" in m.value:
             cancel_queued(state, m.tag)

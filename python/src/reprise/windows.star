@@ -13,6 +13,10 @@ MOMENT = 0.001
 # A window moves by a second or more. A result that seems less early shows only that an epoch has one time.
 LEAST_MOVE = 0.1
 
+# A session that may move, and waits to finish a command on one device, looks this often whether that is down. The gaps grow with the wait.
+FIRST_LOOK = 2.0
+RAREST_LOOK = 300.0
+
 # The longest timeout that the language takes.
 LONGEST_WAIT = 1e9
 
@@ -88,6 +92,32 @@ def check_turn(state, args, request):
     elif turn.device in request.value.get("unfit", []) and allowed_device(state, args) == args["domain"]:
         let_go(state, args, "unfit")
 
+def is_down(device):
+    """The queue does not say, but the calendar leaves a booking unanswered while its device is down."""
+    probe = book(device, MOMENT, wait = False)
+    book(device + "/none", MOMENT)  # the grid refuses this once it has seen the first
+    seen = refresh(probe)
+    release(probe)
+    return seen.ok and not seen.start
+
+def watch_device(asked, device, session):
+    """Is a process of its own, so that no message about its bookings reaches the session."""
+    began = now()
+    while True:
+        sleep(min(max(FIRST_LOOK, (now() - began) / 4), RAREST_LOOK))
+        turn = refresh(asked)
+        if not turn.ok or turn.start:
+            return
+        if is_down(device):
+            send(session, {"down": asked.id})
+            return
+
+def queue_up(state, args, request):
+    state["asked"] = join_queue(state, args, request)
+    state["booker"] = spawn(await_turn, state["asked"], domain = args["domain"], name = "queueing", watch = True)
+    if state["stay"] and allowed_device(state, args) == args["domain"]:
+        spawn(watch_device, state["asked"], state["stay"], me(), domain = args["domain"], name = "watching")
+
 def hold(state, args, request):
     """Makes sure of a window, and returns why there is none, or None. If the request is cancelled, the booking goes on."""
     if state["window"] and args["renew"]:
@@ -95,8 +125,7 @@ def hold(state, args, request):
     if state["window"]:
         return None
     if not state["booker"] and args["renew"]:
-        state["asked"] = join_queue(state, args, request)
-        state["booker"] = spawn(await_turn, state["asked"], domain = args["domain"], name = "queueing", watch = True)
+        queue_up(state, args, request)
     elif not state["booker"]:
         if state["lost"] and not state["revoked"]:
             return state["lost"]
@@ -109,6 +138,10 @@ def hold(state, args, request):
             take_booking(state, m)
         elif m.kind == "message" and m.value == {"hold": True}:
             holds.append(m)
+        elif m.kind == "message" and state["asked"] and m.value == {"down": state["asked"].id}:
+            release(state["asked"])
+            state.update(stay = None, lost = "revoked")
+            queue_up(state, args, request)
         elif m.kind == "message" and m.value == {"cancel": True}:
             cancel_queued(state, m.tag)
             cancelled = m.tag == request.tag
@@ -164,10 +197,10 @@ def leave(state, args, rule):
         let_go(state, args, rule)
 
 def put_off(state, m):
-    """Keeps a message for later, unless it says whether the session's script is "absent"."""
+    """Keeps a message for later, unless it says whether the session's script is "absent", or is about a wait that is over."""
     if m.kind == "message" and "absent" in m.value:
         state["absent"] = m.value["absent"]
-    else:
+    elif m.kind != "message" or "down" not in m.value:
         state["backlog"].append(m)
 
 def stand_down(state, args):

@@ -63,6 +63,9 @@ def get_backend(
 class RepriseBackend(BackendV2):
     """Each ``run`` waits for its own turn, unless its owner has a booking or it comes from :meth:`session`."""
 
+    _choice: dict[str, Session | None] | None = None
+    """Is shared by the copies of a session that took a booking's device. Its first job may go "elsewhere"."""
+
     def __init__(
         self, client: Client, device: str, seconds: Seconds, options: SessionOptions, move: bool = False
     ) -> None:
@@ -171,21 +174,40 @@ class RepriseBackend(BackendV2):
             if not move:  # Its runs may outlast the booking.
                 with as_qiskit():
                     bound._device = booking.hold().device
-        if bound.held or bound._joined:
+                if self._device == "quantum":
+                    bound._choice = {}
+        if self.held or self._choice is not None:
             yield bound
             return
-        with as_qiskit():
-            bound.held = self.client.session(
-                self._device, self._seconds, idle=idle, expire=expire, move=move, **self._session_options
-            )
+        bound._idle, bound._expire = idle, expire
+        if not bound._joined:
+            bound.held = bound._new_session(self._device)
         # Errors of the caller's own block pass unchanged.
         try:
             yield bound
         except BaseException as error:
-            bound.held.__exit__(type(error), error)
+            if own := bound._session():
+                own.__exit__(type(error), error)
             raise
-        with as_qiskit():
-            bound.held.__exit__(None)
+        if own := bound._session():
+            with as_qiskit():
+                own.__exit__(None)
+
+    @as_qiskit()
+    def _new_session(self, device: str) -> Session:
+        return self.client.session(
+            device, self._seconds, idle=self._idle, expire=self._expire, move=self._move, **self._session_options
+        )
+
+    def _session(self) -> Session | None:
+        return self.held or (self._choice or {}).get("elsewhere")
+
+    def _choose(self, unfit: Sequence[str]) -> None:
+        """Leaves a booking whose device does not suit the session's first job."""
+        if self._choice == {}:
+            own = self._new_session("quantum") if self._device in unfit else None
+            if self._choice.setdefault("elsewhere", own) is not own and own:  # Another thread was first.
+                own.close()
 
     @as_qiskit()
     def run(
@@ -219,15 +241,17 @@ class RepriseBackend(BackendV2):
     def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
         """Submits circuits that have been exported already."""
         rules: Json = {"stream": stream, "counts_only": True}
-        named = {} if self._device == "quantum" else {"device": self._device}
+        rules |= placement([each.label["needs"] for each in commands], self._devices)
+        self._choose(rules["unfit"])
+        held = self._session()
+        named = {} if self._device == "quantum" or held is not self.held else {"device": self._device}
         commands = [_wanting(each, {"memory": stream} | named) for each in commands]
-        rules |= placement([each.label.pop("needs") for each in commands], self._devices)
-        if shared := self.held or (self._own_booking(rules["unfit"]) if self._may_join else None):
+        if shared := held or (self._own_booking(rules["unfit"]) if self._may_join else None):
             if not shared._takes_sweeps:
                 commands = list(row_by_row(commands))
             if not self._tags.items() <= shared.job._line.status.tags.items():
                 shared.job.tag(self._tags)
-            if not self.held:
+            if not held:
                 rules |= {"then": seconds_of(self._seconds), "queue": self._queue} | named
             return RepriseJob(self, shared._submit(commands, self.options.shots, rules), metadata)
         session = self.client.session(self._device, self._seconds, expire=60, move=self._move, **self._session_options)
@@ -278,4 +302,5 @@ class RepriseBackend(BackendV2):
 def _wanting(command: Command, wanted: Json) -> Command:
     """A sampler's arrays have a place for every shot."""
     of_sampler = {"shots": command.shots} if wanted["memory"] and "pub" in command.label else {}
-    return replace(command, label=command.label | {"wanted": wanted | of_sampler})
+    label = {key: value for key, value in command.label.items() if key != "needs"}
+    return replace(command, label=label | {"wanted": wanted | of_sampler})

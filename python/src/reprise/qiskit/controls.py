@@ -1,7 +1,8 @@
 """Qiskit controls a gate by its name and those of its parts, even if it only shares that with a standard gate."""
 
+import numpy as np
 from qiskit.circuit import ControlledGate, Gate, Operation
-from qiskit.circuit.library import get_standard_gate_name_mapping
+from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 
 from .errors import CannotRun
 
@@ -12,7 +13,7 @@ def as_meant(operation: Operation) -> Operation:
     """The operation itself, or if Qiskit may have misread what it controls, a gate with the right definition."""
     if type(operation) is not ControlledGate or (controlled := _renamed(operation)) is operation:
         return operation
-    gate = Gate("controlled", operation.num_qubits, operation.params)
+    gate = Gate("controlled", operation.num_qubits, [each for each in operation.params if not np.ndim(each)])
     gate.definition = controlled.definition
     return gate
 
@@ -24,8 +25,10 @@ def _renamed(gate: Gate) -> Gate:
         if base is gate.base_gate:
             return gate
         return base.control(gate.num_ctrl_qubits, ctrl_state=gate.ctrl_state, annotated=False)
-    if not _is_custom(gate) or gate.definition is None:
+    if not _is_custom(gate):
         return gate
+    if gate.definition is None:  # Without a matrix either, its name is all that it means.
+        return UnitaryGate(gate.to_matrix()) if gate.name in _STANDARD and hasattr(gate, "__array__") else gate
     own = {n: each.operation for n, each in enumerate(gate.definition.data) if not each.is_standard_gate()}
     changed = {n: renamed for n, part in own.items() if (renamed := _renamed(part)) is not part}
     if not changed and gate.name not in _STANDARD:
@@ -40,5 +43,8 @@ def _renamed(gate: Gate) -> Gate:
 
 
 def _is_custom(gate: Gate) -> bool:
-    """Says whether it is a plain gate, or of a class that is based on nothing more in Qiskit than that."""
+    """Says whether its author, and not Qiskit's library, has given it its name or its parts."""
+    if gate.name in _STANDARD:
+        is_redefined = not str(type(gate)._define.__module__).startswith("qiskit.")
+        return is_redefined or gate._standard_gate != _STANDARD[gate.name]._standard_gate
     return next((each for each in type(gate).__mro__ if str(each.__module__).startswith("qiskit.")), None) is Gate

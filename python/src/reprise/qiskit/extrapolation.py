@@ -54,7 +54,9 @@ def _exponential(factors: Floats, values: Floats, errors: Floats, at: Floats) ->
         height, rate, moving = height + up, rate + steeper, abs(up) + abs(steeper) > _SETTLED
         if not moving.any():
             break
-    found = np.where(moving, np.nan, sign * np.exp(height + rate * (at - origin)))
+    # Close factors magnify the exponent's error, and the exponential of a wide error is too large on average.
+    exponent_error = np.linalg.norm((of_height - origin * of_rate) * errors, axis=-1, keepdims=True)
+    found = np.where(moving | (_SIGNIFICANT * exponent_error > 1), np.nan, sign * np.exp(height + rate * (at - origin)))
     relative = of_height[..., None, :] + (at - origin)[:, None] * of_rate[..., None, :]
     return Fit(found, abs(found)[..., None] * relative)
 

@@ -267,8 +267,10 @@ func (x *LogInResponse) GetProjects() []string {
 }
 
 type LogOutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// With this, a person's last login also has its refresh token revoked at the provider, if that offers it.
+	Renewal       string `protobuf:"bytes,2,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (*LogOutRequest) Descriptor() ([]byte, []int) {
 func (x *LogOutRequest) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *LogOutRequest) GetRenewal() string {
+	if x != nil {
+		return x.Renewal
 	}
 	return ""
 }
@@ -368,9 +377,10 @@ const file_reprise_v1_signon_proto_rawDesc = "" +
 	"plainToken\"V\n" +
 	"\rLogInResponse\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.reprise.v1.TokenInfoR\x04info\x12\x1a\n" +
-	"\bprojects\x18\x02 \x03(\tR\bprojects\"%\n" +
+	"\bprojects\x18\x02 \x03(\tR\bprojects\"?\n" +
 	"\rLogOutRequest\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x10\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
+	"\arenewal\x18\x02 \x01(\tR\arenewal\"\x10\n" +
 	"\x0eLogOutResponse2\xde\x01\n" +
 	"\rSignOnService\x12N\n" +
 	"\vGetProvider\x12\x1e.reprise.v1.GetProviderRequest\x1a\x1f.reprise.v1.GetProviderResponse\x12<\n" +

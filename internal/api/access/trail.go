@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const (
 	allLines, allGap = 20_000, time.Second
 
 	trailMemory = 1 << 15
+	// The counts of one user name so many jobs at a time. Of further ones they give only the span.
+	namedJobs, jobsInALine = 20_000, 500
 )
 
 // Event is a read of others' jobs, or a refusal.
@@ -46,12 +49,21 @@ type Trail struct {
 	own *simplelru.LRU[[2]string, *rate.Limiter]
 	all map[string]*rate.Limiter
 	// omitted counts, by What, User and Owner, the events that had no line.
-	omitted map[[3]string]int
+	omitted map[[3]string]*omissions
+	// named counts the jobs in those by User.
+	named map[string]int
+}
+
+type omissions struct {
+	count int
+	jobs  map[uint64]bool
+	// span has the lowest and highest of the jobs that are not named.
+	span []uint64
 }
 
 // NewTrail returns a trail that runs until ctx ends.
 func NewTrail(ctx context.Context, log *slog.Logger) *Trail {
-	t := &Trail{log: log, all: map[string]*rate.Limiter{}, omitted: map[[3]string]int{}}
+	t := &Trail{log: log, all: map[string]*rate.Limiter{}, omitted: map[[3]string]*omissions{}, named: map[string]int{}}
 	t.written, _ = simplelru.NewLRU[Event, time.Time](trailMemory, nil) // The size is positive.
 	t.own, _ = simplelru.NewLRU[[2]string, *rate.Limiter](trailMemory, nil)
 	go func() {
@@ -101,19 +113,44 @@ func (t *Trail) admit(e Event, now time.Time) bool {
 		t.all[e.What] = rate.NewLimiter(rate.Every(allGap), allLines)
 	}
 	if repeated || !own.AllowN(now, 1) || !t.all[e.What].AllowN(now, 1) {
-		t.omitted[[3]string{e.What, e.User, e.Owner}]++
+		t.omit(e)
 		return false
 	}
 	t.written.Add(e, now)
 	return true
 }
 
+func (t *Trail) omit(e Event) {
+	of := [3]string{e.What, e.User, e.Owner}
+	o := t.omitted[of]
+	if o == nil {
+		o = &omissions{jobs: map[uint64]bool{}}
+		t.omitted[of] = o
+	}
+	switch o.count++; {
+	case e.Job == 0 || e.cause != "" || o.jobs[e.Job]:
+	case t.named[e.User] < namedJobs:
+		o.jobs[e.Job] = true
+		t.named[e.User]++
+	default:
+		o.span = append(o.span, e.Job)
+		o.span = []uint64{slices.Min(o.span), slices.Max(o.span)}
+	}
+}
+
 func (t *Trail) countUp() {
 	t.mu.Lock()
 	omitted := t.omitted
-	t.omitted = map[[3]string]int{}
+	t.omitted, t.named = map[[3]string]*omissions{}, map[string]int{}
 	t.mu.Unlock()
-	for of, count := range omitted {
-		t.log.Info("access: "+of[0], "user", of[1], "owner", of[2], "more_times", count)
+	for of, o := range omitted {
+		log := t.log.With("user", of[1], "owner", of[2])
+		log.Info("access: "+of[0], "more_times", o.count)
+		for jobs := range slices.Chunk(slices.Sorted(maps.Keys(o.jobs)), jobsInALine) {
+			log.Info("access: "+of[0], "jobs", jobs)
+		}
+		if o.span != nil {
+			log.Info("access: "+of[0], "more_jobs_within", o.span)
+		}
 	}
 }

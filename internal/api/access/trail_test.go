@@ -50,3 +50,21 @@ func TestNoFloodHidesWhoseJobsWereRead(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsThatHadNoLineAreStillNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		ctx, stop := context.WithCancel(t.Context())
+		trail := NewTrail(ctx, slog.New(slog.NewTextHandler(&log, nil)))
+		for job := range uint64(100_000) {
+			trail.Note(Event{What: "read", User: "olga", Job: 1 + job, Owner: "ada"}, nil)
+		}
+		stop()
+		synctest.Wait()
+		for _, want := range []string{"job=1000\n", `jobs="[1001 1002 `, ` 21000]"`, `more_jobs_within="[21001 100000]"`} {
+			if !strings.Contains(log.String(), want) || log.Len() > 300_000 {
+				t.Errorf("the log of %d bytes should have %s", log.Len(), want)
+			}
+		}
+	})
+}

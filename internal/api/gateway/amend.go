@@ -52,11 +52,6 @@ func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.Ame
 }
 
 func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
-	if len(req.SharedWith)+len(req.ReadableBy) > 0 {
-		if err := g.logins.refuseInGrace(ctx, "share jobs"); err != nil {
-			return nil, err
-		}
-	}
 	amended, err := g.amendOne(ctx, req, 0)
 	if err == nil && !amended.Stale {
 		err = g.amendStudy(ctx, amended.Job, req, map[uint64]bool{})

@@ -98,6 +98,9 @@ func (g *Gateway) awaitReplies(ctx context.Context, req *reprisev1.SendRequest, 
 			failure = refuse(connect.CodeDeadlineExceeded, "the messages are saved, but no reply came within %v; repeat the request to go on waiting", wait)
 			if unreadable != nil {
 				failure = refuse(connect.CodeDeadlineExceeded, "the messages are saved, but no reply came within %v, and the log cannot be read: %v", wait, unreadable)
+			} else if from == 0 {
+				failure = refuse(connect.CodeDeadlineExceeded, "the messages are saved, but no reply came within %v; repeat the request to go on waiting, "+
+					"and if the job's log is long, with a longer wait_ms, or an after_epoch from before the first try", wait)
 			}
 		case err := <-ended:
 			// Pushes go on although the log cannot be read.

@@ -125,8 +125,6 @@ func (g *Gateway) SetMaintenance(ctx context.Context, r *connect.Request[reprise
 func (g *Gateway) SetQuota(ctx context.Context, r *connect.Request[reprisev1.SetQuotaRequest]) (*connect.Response[reprisev1.SetQuotaResponse], error) {
 	if err := operatorOnly(ctx, "set quotas"); err != nil {
 		return nil, err
-	} else if err := g.logins.refuseInGrace(ctx, "set quotas"); err != nil {
-		return nil, err
 	}
 	q := r.Msg.Quota
 	quota := &journalpb.Quota{

@@ -126,7 +126,7 @@ func Start(config Config) *Gateway {
 
 	codecs := newCodecs()
 	options := append(codecs.options(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}, g.graceChecks()),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)

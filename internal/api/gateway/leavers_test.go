@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/signon/signontest"
 	"github.com/reprise-grid/reprise/internal/cli/login"
+	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -42,6 +43,64 @@ func TestAPlainTokenHasALoginsProjectsOnlyWhileThatIsValid(t *testing.T) {
 	call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota})
 	must(plain.Job(ctx, shared.Id))
 	must(plain.Submit(ctx, charging()))
+}
+
+func TestTheJobsOfALeaversPlainTokenGetNothingOfTheirProject(t *testing.T) {
+	c, ctx := startCampus(t, time.Hour), t.Context()
+	ada := c.logIn("ada", "chem")
+	plain, _ := c.researcher("ada")
+	call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "chemistry", Allowance: durationpb.New(time.Hour)}})
+	shared := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{ReadableBy: []string{"project:chemistry"}}}))
+	waiting := func(by *client.Client) uint64 {
+		return must(by.Submit(ctx, &reprisev1.SubmitRequest{Source: "def main(args): return 1", Spec: &reprisev1.JobSpec{After: []uint64{shared.Id}, AfterAny: true}})).Id
+	}
+	want := map[uint64]reprisev1.JobState{waiting(ada): reprisev1.JobState_JOB_STATE_SUCCEEDED, waiting(plain): reprisev1.JobState_JOB_STATE_REFUSED}
+	before := submit(t, plain, echoProgram).Spec.Project
+
+	must(client.CallSignOn(ctx, ada, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: ada.Config().Token}))
+	if after := submit(t, plain, echoProgram).Spec.Project; before != "chemistry" || after == "chemistry" {
+		t.Errorf("her jobs were charged to %q, and then to %q", before, after)
+	}
+	call(t, c.operator, client.API.Cancel, &reprisev1.CancelRequest{Job: shared.Id})
+	for job, state := range want {
+		if got := must(c.operator.Wait(ctx, job)).State; got != state {
+			t.Errorf("job %d is %v, want %v", job, got, state)
+		}
+	}
+}
+
+func TestTheLastLogoutEndsItsRefreshTokenAndNoneLocksAPersonOut(t *testing.T) {
+	c := startCampus(t, time.Hour)
+	logOut := func(api *client.Client, revoked int64) {
+		t.Helper()
+		must(client.CallSignOn(t.Context(), api, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: api.Config().Token, Renewal: api.Config().Renewal}))
+		if refused(t, connect.CodeUnauthenticated, api, client.API.WhoAmI, &reprisev1.WhoAmIRequest{}); c.idp.Revocations.Load() != revoked {
+			t.Errorf("the provider has ended %d refresh tokens, want %d", c.idp.Revocations.Load(), revoked)
+		}
+	}
+	last, bob := c.logIn("ada", "staff"), c.logIn("bob", "staff")
+	for range bearer.MaxLogins {
+		logOut(c.logIn("ada", "staff"), 0)
+	}
+	logOut(last, 1)
+	c.idp.Down.Store(true)
+	logOut(bob, 1)
+}
+
+func TestARetryReturnsADependentWhoseSourceWasUnshared(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	bob, _ := c.researcher("bob")
+	source := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{ReadableBy: []string{"bob"}}})).Id
+	dependent := func(id string) *reprisev1.SubmitRequest {
+		return &reprisev1.SubmitRequest{RequestId: id, Source: echoProgram, Spec: &reprisev1.JobSpec{After: []uint64{source}}}
+	}
+	first := call(t, bob, client.API.Submit, dependent("r")).Job.Id
+	must(c.operator.Amend(ctx, &reprisev1.AmendJobRequest{Job: source, Unshare: []string{"bob"}}))
+	refused(t, connect.CodeNotFound, bob, client.API.Submit, dependent("new"))
+	if again := call(t, bob, client.API.Submit, dependent("r")).Job.Id; again != first {
+		t.Errorf("the retry of job %d gave job %d", first, again)
+	}
 }
 
 func TestARefusalPausesSchedulesAndDropsProjectsUntilTheNextLogin(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 )
 
 // planFor returns what the grid needs for an array, a schedule or a job that waits for others, and nil for any other job. It completes an array's spec.
-func (g *Gateway) planFor(ctx context.Context, req *reprisev1.SubmitRequest) (plan *journalpb.Plan, err error) {
+func (g *Gateway) planFor(req *reprisev1.SubmitRequest) (plan *journalpb.Plan, err error) {
 	spec := req.Spec
 	if req.ItemsJson != "" {
 		spec.Array = cmp.Or(spec.Array, new(reprisev1.Array))
@@ -44,20 +44,22 @@ func (g *Gateway) planFor(ctx context.Context, req *reprisev1.SubmitRequest) (pl
 	} else if err == nil {
 		plan.Items, err = itemsOf(req)
 	}
-	if err != nil {
-		return nil, firstInvalid(err)
-	}
+	return plan, firstInvalid(err)
+}
+
+// addGiven gives a plan the results of the jobs that it waits for, as far as they have ended.
+func (g *Gateway) addGiven(ctx context.Context, plan *journalpb.Plan, after []uint64) error {
 	size := 0
-	for _, id := range spec.After {
+	for _, id := range after {
 		given, err := g.givenBy(ctx, id)
 		if err != nil {
-			return nil, err
+			return err
 		} else if size += len(given.Results) + len(given.Sources); size > study.MaxResultBytes {
-			return nil, invalid("the results of the jobs in after are over %d MiB together", study.MaxResultBytes>>20)
+			return invalid("the results of the jobs in after are over %d MiB together", study.MaxResultBytes>>20)
 		}
 		plan.Given = append(plan.Given, given)
 	}
-	return plan, nil
+	return nil
 }
 
 func checkPlanned(spec *reprisev1.JobSpec) error {

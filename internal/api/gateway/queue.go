@@ -35,8 +35,6 @@ func (g *Gateway) SetShare(ctx context.Context, r *connect.Request[reprisev1.Set
 	req := r.Msg
 	if err := operatorOnly(ctx, "set shares"); err != nil {
 		return nil, err
-	} else if err := g.logins.refuseInGrace(ctx, "set shares"); err != nil {
-		return nil, err
 	}
 	var amounts error
 	if req.Share == nil && req.Stated == nil {

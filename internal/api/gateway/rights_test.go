@@ -107,6 +107,40 @@ func firstAnswer(ctx context.Context, over *http.Client, endpoint string, method
 	return err
 }
 
+func eachMethod(try func(protoreflect.MethodDescriptor)) {
+	protoregistry.GlobalFiles.RangeFilesByPackage("reprise.v1", func(file protoreflect.FileDescriptor) bool {
+		for s := range file.Services().Len() {
+			for methods, m := file.Services().Get(s).Methods(), 0; m < methods.Len(); m++ {
+				try(methods.Get(m))
+			}
+		}
+		return true
+	})
+}
+
+// closedInGrace has the methods that an operator's login loses, with their requests in rights, while the identity provider is down.
+var closedInGrace = []string{"CreateToken", "SetQuota", "SetShare", "Share"}
+
+func TestALoginInGraceLosesJustTheMethodsThatGiveAccess(t *testing.T) {
+	c := startCampus(t, time.Second)
+	olga := c.logIn("olga", "admins")
+	c.idp.Down.Store(true)
+	time.Sleep(time.Second)
+	eachMethod(func(method protoreflect.MethodDescriptor) {
+		name, job := string(method.Name()), submit(t, c.operator, echoProgram).Id
+		var err error
+		eventually(t, "an answer to "+name, func() bool {
+			err = firstAnswer(t.Context(), olga.HTTP(), c.endpoints[0], method, strings.ReplaceAll(rights[name].request, "JOB", fmt.Sprint(job)))
+			return connect.CodeOf(err) != connect.CodeUnavailable && connect.CodeOf(err) != connect.CodeUnauthenticated
+		})
+		if strings.Contains(fmt.Sprint(err), "provider was down") != slices.Contains(closedInGrace, name) {
+			t.Errorf("%s: %v", name, err)
+		}
+	})
+	refused(t, connect.CodePermissionDenied, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "eve", FreeName: true})
+	refused(t, connect.CodePermissionDenied, olga, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: 1, ReadableBy: []string{"eve"}})
+}
+
 func TestEveryMethodIsOpenToJustItsCallers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
@@ -144,14 +178,7 @@ func TestEveryMethodIsOpenToJustItsCallers(t *testing.T) {
 			}
 		}
 	}
-	protoregistry.GlobalFiles.RangeFilesByPackage("reprise.v1", func(file protoreflect.FileDescriptor) bool {
-		for s := range file.Services().Len() {
-			for methods, m := file.Services().Get(s).Methods(), 0; m < methods.Len(); m++ {
-				try(methods.Get(m))
-			}
-		}
-		return true
-	})
+	eachMethod(try)
 	if len(unmet) > 0 {
 		t.Errorf("there are no methods %v", slices.Collect(maps.Keys(unmet)))
 	}

@@ -118,19 +118,6 @@ func (l logins) begin(ctx context.Context, step *journalpb.LoginStep, named *jou
 	return l.save(ctx, step)
 }
 
-// refuseInGrace precedes an act that gives access, which would outlast the grace of one whom the provider may have removed.
-func (l logins) refuseInGrace(ctx context.Context, act string) error {
-	id := access.AuthorOf(ctx).TokenId
-	if l.provider == nil || access.HasPlainToken(ctx) || id == "" {
-		return nil
-	}
-	held, err := l.g.heldToken(ctx, id)
-	if l.provider.InGrace(held) {
-		return refuse(connect.CodePermissionDenied, "the identity provider was down at this login's last renewal, so it may not %s; run `reprise login`, or use a plain token", act)
-	}
-	return err
-}
-
 // checkSubmission refuses what only a login that the provider still vouches for may do.
 func (l logins) checkSubmission(ctx context.Context, spec *reprisev1.JobSpec) error {
 	caller := access.CallerOf(ctx)
@@ -141,10 +128,7 @@ func (l logins) checkSubmission(ctx context.Context, spec *reprisev1.JobSpec) er
 			return refuse(connect.CodePermissionDenied, "%s is no member of project %s by its quota or by a valid login; run `reprise login`, or ask an operator", caller.User, spec.Project)
 		}
 	}
-	if spec.Schedule != nil || len(spec.SharedWith)+len(spec.ReadableBy) > 0 {
-		return l.refuseInGrace(ctx, "make schedules or shared jobs")
-	}
-	return nil
+	return l.refuseInGrace(ctx, spec)
 }
 
 func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutRequest]) (*connect.Response[reprisev1.LogOutResponse], error) {
@@ -155,11 +139,44 @@ func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutR
 		return nil, refuse(connect.CodeFailedPrecondition, "the token is not a login's; an operator can end it with `reprise token revoke %s`", held.Id)
 	}
 	if ctx = context.WithoutCancel(ctx); !held.Revoked {
-		err = l.g.revoke(access.AsHolder(ctx, held), held, false)
+		err = l.end(access.AsHolder(ctx, held), held, r.Msg.Renewal)
 	} else {
 		l.g.tokens.Revoked(ctx, held) // The attempt that revoked it may not have come this far.
 	}
 	return respond(&reprisev1.LogOutResponse{}, err)
+}
+
+// end revokes a login here, and then at the provider, whose failure leaves nobody logged in.
+func (l logins) end(ctx context.Context, login *journalpb.Token, key string) error {
+	refreshToken, err := l.lastRefreshToken(ctx, login, key)
+	if err == nil {
+		err = l.g.revoke(ctx, login, false)
+	}
+	if err == nil && refreshToken != "" {
+		if failure := l.provider.Revoke(ctx, refreshToken); failure != nil {
+			l.g.trail.Note(access.Event{What: "a login was not ended at the provider", User: login.User, TokenID: login.Id}, failure)
+		}
+	}
+	return err
+}
+
+// lastRefreshToken returns nothing if the person has another login that can be renewed.
+// A provider may end all of a person's with one, and their refusal would pause that person's schedules.
+func (l logins) lastRefreshToken(ctx context.Context, login *journalpb.Token, key string) (string, error) {
+	if l.provider == nil || key == "" {
+		return "", nil
+	}
+	all, err := l.g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}})
+	if err != nil || slices.ContainsFunc(all.Tokens, func(t *journalpb.Token) bool {
+		return t.User == login.User && t.Id != login.Id && !t.Revoked && t.Login.GetRenewAt() != 0
+	}) {
+		return "", err
+	}
+	held, err := l.g.heldToken(ctx, login.Id)
+	if held == nil {
+		return "", err
+	}
+	return l.provider.Unseal(held, key), nil
 }
 
 // save returns the token as it stands after a step, which the grid may have rejected.

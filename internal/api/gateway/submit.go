@@ -52,10 +52,11 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		return nil, invalid("memory_mib is %d, and this cluster's workers can give one part %d; use more parts, or ask for a higher node_memory_mib",
 			req.Spec.MemoryMib, most)
 	}
-	plan, err := g.planFor(ctx, req)
+	plan, err := g.planFor(req)
 	if err != nil {
 		return nil, err
 	}
+	unusable := g.addGiven(ctx, plan, req.Spec.After) // That does not concern a retry.
 	submit := &journalpb.Submit{Owner: access.CallerOf(ctx).User, RequestId: req.RequestId, Spec: req.Spec, Plan: plan}
 	if amend != nil {
 		amend(submit)
@@ -76,7 +77,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	}
 	job, err := g.earlierJob(ctx, submit, newSince)
 	if job == nil && err == nil {
-		err = g.logins.checkSubmission(ctx, req.Spec)
+		err = cmp.Or(unusable, g.logins.checkSubmission(ctx, req.Spec))
 	}
 	if job == nil && err == nil {
 		job, err = g.admitOnce(ctx, submit, p)

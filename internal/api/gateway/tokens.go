@@ -136,8 +136,6 @@ func (g *Gateway) CreateToken(ctx context.Context, r *connect.Request[reprisev1.
 	}
 	if err := firstInvalid(access.CheckUser("user", req.User), checkJoinToken(req)); err != nil {
 		return nil, err
-	} else if err := g.logins.refuseInGrace(ctx, "make tokens"); err != nil {
-		return nil, err
 	}
 	if req.Operator && req.Maintainer {
 		return nil, invalid("a token has one role; set operator or maintainer")
@@ -203,10 +201,6 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 		return stays(t) && t.Operator && !t.Maintainer && !t.Revoked && t.Expires == 0
 	}):
 		return nil, refuse(connect.CodeFailedPrecondition, "that is the last operator's token that never expires; create another first")
-	case r.Msg.FreeName:
-		if err := g.logins.refuseInGrace(ctx, "free a name"); err != nil {
-			return nil, err
-		}
 	}
 	// Operators may revoke the very token that they are using, and should still hear that it worked.
 	ctx = context.WithoutCancel(ctx)

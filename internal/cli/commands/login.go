@@ -111,7 +111,7 @@ func newLogoutCommand() *cobra.Command {
 			return err
 		}
 		defer api.Close()
-		if _, err := client.CallSignOn(command.Context(), api, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: config.Token}); err != nil {
+		if _, err := client.CallSignOn(command.Context(), api, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: config.Token, Renewal: config.Renewal}); err != nil {
 			return fmt.Errorf("you are still logged in: %w", err)
 		} else if err := config.Site().Save(path); err != nil {
 			return err

@@ -32,7 +32,7 @@ func newQuotaCommand() *cobra.Command {
 	set := connected(&cobra.Command{
 		Use:   "set PROJECT ALLOWANCE",
 		Short: "Set the device time that a project may book in each period",
-		Long: "Set the device time that a project's members may book in each period.\n\n" +
+		Long: "Set the device time that a project's members may book in each period. This replaces its members and its period too.\n\n" +
 			"A job without --project is charged to the project that has its owner's name, if that has a quota.",
 		Example: "  reprise quota set chemistry 90m --period 24h --members ada,grace\n  reprise quota set optics unlimited --members emmy",
 		Args:    cobra.ExactArgs(2),
@@ -47,7 +47,12 @@ func newQuotaCommand() *cobra.Command {
 		if _, err := client.Call(ctx, r.api, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota}); err != nil {
 			return err
 		}
-		return r.result(format.Message(quota), fmt.Sprintf("The allowance of project %s is %s.", args[0], allowanceText(allowance)))
+		renewed := "in all"
+		if period != 0 {
+			renewed = "in every " + period.String()
+		}
+		return r.result(format.Message(quota), fmt.Sprintf("The allowance of project %s is %s %s. Members: %s.",
+			args[0], allowanceText(allowance), renewed, cell(members)))
 	})
 	set.Flags().StringSliceVar(&members, "members", nil, "the `researchers` who may charge jobs to the project")
 	set.Flags().DurationVar(&period, "period", 0, "how often usage is reset (default: never)")

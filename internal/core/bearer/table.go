@@ -35,6 +35,12 @@ func digest(t *journalpb.Token) uint64 {
 // All returns the tokens in order of their ids.
 func (b *Table) All() []*journalpb.Token { return b.byID.Values() }
 
+// Get returns the token with an id, or nil.
+func (b *Table) Get(id string) *journalpb.Token {
+	t, _ := b.byID.Get(id)
+	return t
+}
+
 // Set adds or replaces a token without any check.
 func (b *Table) Set(t *journalpb.Token) {
 	if old, replaced := b.byID.Set(t.Id, t); replaced {
@@ -76,10 +82,11 @@ func (b *Table) Revoke(id string) bool {
 }
 
 // Step sets a login's token if its revision is the next, and reports whether it did.
-func (b *Table) Step(t *journalpb.Token, now int64) bool {
+// A revoked login is kept, so that no late step brings it back, and so many spare ones leave room for others.
+func (b *Table) Step(t *journalpb.Token, now int64, spare int) bool {
 	old, known := b.byID.Get(t.Id)
 	if old.GetRevoked() || old.GetLogin().GetRevision()+1 != t.Login.GetRevision() || known && old.Login == nil ||
-		Lapsed(t, now) || !known && !b.makeRoom(t.User, now) {
+		Lapsed(t, now) || !known && !b.makeRoom(t.User, now, spare) {
 		return false
 	}
 	b.Set(t)
@@ -87,11 +94,14 @@ func (b *Table) Step(t *journalpb.Token, now int64) bool {
 }
 
 // makeRoom reports whether a person may have another login. At the limit, it drops the one that expired first.
-func (b *Table) makeRoom(user string, now int64) bool {
+func (b *Table) makeRoom(user string, now int64, spare int) bool {
 	var count int
 	var oldest *journalpb.Token
 	for _, t := range b.All() {
 		if t.User == user && t.Login != nil {
+			if t.Revoked && spare > 0 {
+				count, spare = count-1, spare-1
+			}
 			if count++; oldest == nil || t.Expires < oldest.Expires {
 				oldest = t
 			}

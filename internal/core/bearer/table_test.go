@@ -21,7 +21,7 @@ func TestYearsOfLoginsKeepTheTableAndItsCopiesSmall(t *testing.T) {
 	for now := day; now < 3*365*day; now += day {
 		for person := range people {
 			for revision := range uint64(3) {
-				if !table.Step(loginToken(fmt.Sprint(person, now), fmt.Sprint(person), revision+1, now+hour), now) {
+				if !table.Step(loginToken(fmt.Sprint(person, now), fmt.Sprint(person), revision+1, now+hour), now, 0) {
 					t.Fatal("a step was rejected")
 				}
 			}
@@ -48,7 +48,7 @@ func TestYearsOfLoginsKeepTheTableAndItsCopiesSmall(t *testing.T) {
 func TestRenewalsAloneKeepTheLogShort(t *testing.T) {
 	var table Table
 	for revision := range uint64(1000) {
-		table.Step(loginToken("t", "ada", revision+1, hour), 0)
+		table.Step(loginToken("t", "ada", revision+1, hour), 0, 0)
 	}
 	if table.All()[0].Login.Revision != 1000 || len(table.log)+len(table.lengthAt) > 10 {
 		t.Errorf("%v has left %d changes and %d marks", table.All(), len(table.log), len(table.lengthAt))
@@ -58,14 +58,14 @@ func TestRenewalsAloneKeepTheLogShort(t *testing.T) {
 func TestNoRepeatUndoesALaterChange(t *testing.T) {
 	var table Table
 	first, second, third := loginToken("t", "ada", 1, hour), loginToken("t", "ada", 2, hour), loginToken("t", "ada", 3, 99*day)
-	if !table.Step(first, 0) || table.Step(third, 0) || !table.Step(second, 0) || table.Step(first, 0) || table.Step(second, 0) {
+	if !table.Step(first, 0, 0) || table.Step(third, 0, 0) || !table.Step(second, 0, 0) || table.Step(first, 0, 0) || table.Step(second, 0, 0) {
 		t.Error("a step was taken out of turn")
 	}
-	if !table.Revoke("t") || table.Step(third, 0) || table.Grant(first, 0) || table.All()[0].Login.Sealed != nil {
+	if !table.Revoke("t") || table.Step(third, 0, 0) || table.Grant(first, 0) || table.All()[0].Login.Sealed != nil {
 		t.Error("a revoked token can be renewed")
 	}
 	later := hour + int64(Retention)
-	if table.Sweep(later); len(table.All()) > 0 || table.Step(first, later) || table.Step(third, later) || table.Grant(first, later) {
+	if table.Sweep(later); len(table.All()) > 0 || table.Step(first, later, 0) || table.Step(third, later, 0) || table.Grant(first, later) {
 		t.Error("a forgotten token is back")
 	}
 }
@@ -73,9 +73,9 @@ func TestNoRepeatUndoesALaterChange(t *testing.T) {
 func TestALoginTooManyWaitsForAnExpiry(t *testing.T) {
 	var table Table
 	for i := range MaxLogins {
-		table.Step(loginToken(fmt.Sprint(i), "ada", 1, hour), 0)
+		table.Step(loginToken(fmt.Sprint(i), "ada", 1, hour), 0, 0)
 	}
-	if more := loginToken("more", "ada", 1, day); table.Step(more, 0) || !table.Step(loginToken("other", "grace", 1, day), 0) || !table.Step(more, hour) {
+	if more := loginToken("more", "ada", 1, day); table.Step(more, 0, 0) || !table.Step(loginToken("other", "grace", 1, day), 0, 0) || !table.Step(more, hour, 0) {
 		t.Errorf("the table has %v", table.All())
 	}
 }
@@ -101,4 +101,15 @@ func TestANameStaysWithItsHolderUntilItIsFreed(t *testing.T) {
 	want("after another's login", false, false)
 	table.Free("ada")
 	want("freed", true, true)
+}
+
+func TestRevokedLoginsLeaveRoomUpToABound(t *testing.T) {
+	const spare = 5
+	var table Table
+	for i := 0; i < 100 && table.Step(loginToken(fmt.Sprint(i), "ada", 1, hour), 0, spare); i++ {
+		table.Revoke(fmt.Sprint(i))
+	}
+	if len(table.All()) != MaxLogins+spare || table.Step(loginToken("0", "ada", 1, hour), 0, spare+1) {
+		t.Errorf("the table has %v", table.All())
+	}
 }

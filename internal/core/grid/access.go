@@ -50,16 +50,26 @@ type viewer struct {
 
 func (v viewer) sees(j *job) bool { return Visible(j.info, v.name, v.projects...) }
 
-// viewerOf leaves out the projects of a person's logins if nothing vouches for those now.
 func (g *Grid) viewerOf(q *journalpb.Query) viewer {
-	v := viewer{q.GetViewer(), g.projectsOf(q.GetViewer())}
-	if person, _ := g.tokens.People.Get(v.name); q.GetPlainToken() && len(person.GetProjects()) > 0 && !g.tokens.HasLogin(v.name, 0, int64(g.now())) {
-		v.projects = slices.DeleteFunc(slices.Clone(v.projects), func(name string) bool {
-			project, _ := g.projects.Get(name)
-			return !slices.Contains(project.GetQuota().GetMembers(), v.name)
-		})
+	return viewer{q.GetViewer(), g.projectsBy(q.GetViewer(), q.GetPlainToken())}
+}
+
+// projectsBy leaves out the projects of a person's logins, if they use a plain token and nothing vouches for those now.
+func (g *Grid) projectsBy(researcher string, plainToken bool) []string {
+	projects := g.projectsOf(researcher)
+	if person, _ := g.tokens.People.Get(researcher); !plainToken || len(person.GetProjects()) == 0 || g.tokens.HasLogin(researcher, 0, int64(g.now())) {
+		return projects
 	}
-	return v
+	return slices.DeleteFunc(slices.Clone(projects), func(name string) bool {
+		project, _ := g.projects.Get(name)
+		return !slices.Contains(project.GetQuota().GetMembers(), researcher)
+	})
+}
+
+// projectsFor returns those that count for the token which submitted a job.
+func (g *Grid) projectsFor(j *job) []string {
+	token := g.tokens.Get(j.info.SubmittedBy.GetTokenId())
+	return g.projectsBy(j.info.Owner, g.Rules().LimitsPlainTokens() && token.GetUser() == j.info.Owner && token.GetLogin() == nil)
 }
 
 // RedactFault returns a fault with only the jobs that a viewer may see, or nil

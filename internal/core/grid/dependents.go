@@ -56,7 +56,7 @@ func unreadable(id uint64) *refusal {
 // mayTake reports whether a plan's owner may read a job now.
 func (g *Grid) mayTake(p *plan, from *job) bool {
 	author := p.job.info.SubmittedBy
-	return author.GetOperator() && author.ActingFor == "" || Visible(from.info, p.job.info.Owner, g.projectsOf(p.job.info.Owner)...)
+	return author.GetOperator() && author.ActingFor == "" || Visible(from.info, p.job.info.Owner, g.projectsFor(p.job)...)
 }
 
 // arraysBefore returns the arrays that a plan waits for, also through others. Each plan keeps its list, or every submission would walk all that it waits for.

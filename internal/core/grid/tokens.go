@@ -39,7 +39,7 @@ func (g *Grid) stepLogin(step *journalpb.LoginStep) reprisev1.Reason {
 	}
 	if person != nil && !g.mayName(person, step.HoldsName) {
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
-	} else if !g.tokens.Step(token, int64(g.now())) {
+	} else if !g.tokens.Step(token, int64(g.now()), g.Rules().SpareLogins()) {
 		return reprisev1.Reason_REASON_LATE
 	}
 	if step.OnlySession && g.tokens.HasLogin(token.User, token.Login.Confirmed, int64(g.now())) {

@@ -34,6 +34,8 @@ type Provider struct {
 	Down atomic.Bool
 	// Refreshes counts the refresh tokens that it has taken, and Reuses those that were spent already.
 	Refreshes, Reuses atomic.Int64
+	// Revocations counts the valid refresh tokens that it was asked to end.
+	Revocations atomic.Int64
 
 	people sync.Map
 	store  *storage.Storage
@@ -154,4 +156,12 @@ func (deviceClient) IsScopeAllowed(scope string) bool { return scope == "groups"
 func (a accounts) SetUserinfoFromToken(ctx context.Context, info *oidc.UserInfo, token, subject, origin string) error {
 	info.AppendClaims("groups", a.p.person(subject).Groups)
 	return a.Storage.SetUserinfoFromToken(ctx, info, token, subject, origin)
+}
+
+func (a accounts) GetRefreshTokenInfo(ctx context.Context, client, token string) (string, string, error) {
+	user, id, err := a.Storage.GetRefreshTokenInfo(ctx, client, token)
+	if err == nil {
+		a.p.Revocations.Add(1) // Only a revocation looks one up in this way.
+	}
+	return user, id, err
 }

@@ -317,9 +317,9 @@ No run broke one of the five promises.
 | After `forget-wiped`, 11 replies came 8 to 13 s after their acknowledgement | Both streams of a session had broken, and it read the logs of all the jobs that it had ever messaged, four at a time and in any order. We inferred that from the times. | It reads the latest first |
 | `devices.md` tries circuits that the release archive lacked | | It has them. Three links from its pages to Go source still lead nowhere there. |
 
-**Open: two commands started 22 ms after their moved window's end** (`hostile`, seed 140110, at a load of 130). They lay in the window as first granted, which had begun at the agent
+**Two commands started 22 ms after their moved window's end** (`hostile`, seed 140110, at a load of 130). They lay in the window as first granted, which had begun at the agent
 before the grid moved it: one's result is in epoch 4158, and the move in 4160. So epochs were running over 150 ms behind the agent's logical time. The agent did as its
-protocol says, and ended the window on hearing; the job got both results, and `window_ended` for a third command. A move is not agreed with the agent, so only lateness decides this. We left the check as it is.
+protocol says, and ended the window on hearing; the job got both results, and `window_ended` for a third command. Since [leases](leases.md), a command waits until its window can no longer move (`TestTimeThatAMovableWindowWaitsForNewsIsReported`).
 
 A wrong guess: we took the second row for the first again, until a heap profile showed the patches.
 
@@ -391,4 +391,4 @@ Our first fix offered only the windows that had been passed, and one of the seed
 
 After that fix, at `b32ee06`, `nodes` passed with seed 2803761188, and so did 3,602 fresh seeds.
 
-**Seed 9550508 is not fixed.** After a power cut with jumping clocks, a restarted agent opened two windows that its predecessor had run. That is the hole that [the skip at a start](clocks.md) narrows and does not close.
+**Seed 9550508 is fixed, and is among the simulator's saved seeds.** After a power cut with jumping clocks, a restarted agent opened two windows that its predecessor had run. That is the hole that [the skip at a start](clocks.md) only narrowed.

@@ -59,6 +59,6 @@ Plain runs share the analysis. For 1,960 points it went from 7–13 ms to 12–2
 Nothing broke. Against Qiskit's exact estimator, 24 broadcast estimates with 5% readout error were off by 0.8 error bars at levels 1 and 2 on a layout, and by 1.0 at level 1 across an outage of the device.
 
 Terms near zero were tried on 3,000 modelled decays for each of 28 cases, with 4,096 shots. The worst were off by 1.4 error bars, where the fit changes from a line to an exponential.
-With factors as close as 1, 1.2 and 1.4, the exponential overshoots small terms, by 0.035 for one of 0.12.
+With factors as close as 1, 1.2 and 1.4, the exponential [overshot small terms](bugs/close-noise-factors-inflated-terms.md), by 0.035 for one of 0.12.
 
 The one changed test now also demands the commands in a result's metadata.

@@ -25,7 +25,7 @@ Only this design was built. The others were rejected on paper:
 | The refresh token in `client.json`, under a lock | Go and Python each need OAuth, a thread that survives forks, and a lock that works on NFS and Windows. A copied or read-only file breaks at the first rotation. |
 
 The cost is that a stolen file works until the provider, `logout` or an operator ends it, as any refresh token does. Whoever has both an
-old file and the journal can read the refresh tokens of that login. `logout` does not end the session at the provider.
+old file and the journal can read the refresh tokens of that login. A person's last `logout` [revokes its own](bugs/logout-left-the-refresh-token.md).
 
 ## Rules
 
@@ -45,7 +45,7 @@ old file and the journal can read the refresh tokens of that login. `logout` doe
 | The log of changes that gateways read | Twice the table |
 | Revocations in nodes' memory, in their `operators` files and among the archive's notices | The same 30 days |
 | People | One small entry for each name that has ever been used |
-| A gateway's log of access | An event stands for its repeats for 10 minutes. Each user has 1,000 lines and then one in 10 s, all strangers being one user. The node has 20,000, and then one a second, which is about 25 MB a day. Reads and refusals each have these allowances. The rest are counted by user and job's owner, as `more_times`. |
+| A gateway's log of access | An event stands for its repeats for 10 minutes. Each user has 1,000 lines and then one in 10 s, all strangers being one user. The node has 20,000, and then one a second, which is about 25 MB a day. Reads and refusals each have these allowances. The rest are counted by user and job's owner, as `more_times`, and [their jobs listed](bugs/the-access-log-only-counted-reads.md). |
 
 `reprise acts` filters the grid's verified records in the command. It finds `--since` by bisecting epochs, and its time follows the span that it lists.
 
@@ -68,6 +68,6 @@ No commercial provider has been tried.
 | 13 commands that read a job, as an operator | Each was logged. |
 | `acts` over 4,500 epochs with 10,000 jobs | 0.12 s, on two shared cores |
 
-Names that differ by case are different people. A name that is only in a share or a quota goes to the first newcomer with it. Someone who leaves a group, and then uses only a plain token, still charges their last login's project by default, until `token revoke --user`.
+Names that differ by case are different people. A name that is only in a share or a quota goes to the first newcomer with it.
 
 Sign-on had weakened no test. Two now free a name by asking for that.

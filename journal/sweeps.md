@@ -64,4 +64,4 @@ Rows stayed right through `mailbox_full`, and a split row that moved began again
 - A provider that forwards only `command.program` no longer served the primitives. Binding every sweep in the kit would hide a researcher's own inputs from a provider that reads them. So the primitives mark
   their text, and the kit puts numbers into only those.
 - [A continuation paid again](bugs/a-continuation-paid-again.md) for finished rows.
-- A session that may move waits for a device that fails between two turns of one row. A queued request is not told that its device is down, so this is [still so](workarounds.md).
+- A session that may move waits for a device that fails between two turns of one row. A queued request is not told that its device is down, so it [now asks the calendar](bugs/a-moving-session-waited-for-a-dead-device.md).

@@ -17,7 +17,6 @@ The README's [known issues](../README.md#known-issues) name these in short. Each
 | A short run [can wait for hours](measuring-fairness.md#why-the-tenth-is-missed) though it is first in the queue, if every device that it can use is inside a long window or down. | Ask for any device, with `needs`, instead of naming one. |
 | A short run [can wait two hours behind a hog](measuring-fairness.md#results) if you have lately used over four minutes, and your project more of its share than the hog. | Ask an operator for a larger share. |
 | A long turn [can wait for weeks](bugs/a-long-request-starved.md) on a device whose stated times, however tiny, leave no hole for it. An outage or an agent's start can cost it that hole. | Ask for any device, or give `at_least`. |
-| A session with `move=True` waits for a device that fails between two turns of one long command or row. | Cancel the batch, and submit what is left. |
 | A `movable` window under 250 ms [can be lost](bugs/the-benchmark-misses-a-lost-window.md) if its agent suddenly hears late. That is logged and refunded, but the benchmark's containment check may see no cause for it. | Book it again, or leave `movable` unset. |
 
 ## Several faults at once, runners and overload

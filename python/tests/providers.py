@@ -52,6 +52,10 @@ class Dial(provider.Device):
             command.abandoned.wait()
         if "seconds" in command.program:
             command.check(command.program["seconds"] * 10)
+        if "pause" in command.program:
+            command.check()
+            signal.raise_signal(signal.SIGSTOP)
+            count("late" if time.time() > command.deadline else "in time")
         if "lock" in command.program:
             ctypes.PyDLL(None).usleep(int(command.program["lock"] * 1e6))
         if "bystander" in command.program and not bystanders:

@@ -587,3 +587,29 @@ def test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused(client, 
 def test_a_command_is_not_blamed_for_a_lock_that_another_thread_kept_once(client, dial):
     with client.session("dial/dial", 1) as session:
         assert session.submit([{"step": 1, "bystander": 1.5}], shots=1).result(60)[0].error is None
+
+
+@pytest.mark.known_bug("outcome_unknown")
+def test_a_command_that_is_sent_to_a_dead_agent_runs_at_its_successor(client, dial):
+    with client.book("dial/dial", 600) as booking:
+        booking.run({"step": 1}, shots=1, timeout=60)
+        dial.agent().kill()
+        batch = booking.submit([{"step": 1}], shots=1)
+        dial.process.wait(60)
+        dial.start()
+        (outcome,) = batch.result(120)
+    assert outcome.error is None
+    if not any(each.error for each in booking.job.commands()):
+        pytest.skip("the agent's death was noticed before the command was sent")
+
+
+@pytest.mark.known_bug("'late' != 'late'")
+def test_a_provider_that_is_paused_after_its_last_check_starts_nothing_late(client, dial):
+    session = client.session("dial/dial", 1)
+    session.submit([{"step": 1, "pause": True}], shots=1)
+    eventually(lambda: psutil.Process(dial.process.pid).status() == psutil.STATUS_STOPPED)
+    session.cancel(), session.job.wait(60)
+    time.sleep(1.5)
+    before = len(dial.runs())
+    dial.process.send_signal(signal.SIGCONT)
+    assert eventually(lambda: dial.runs()[before:])[0] != "late"

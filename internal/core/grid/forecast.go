@@ -39,6 +39,9 @@ func (l *line) rivals() []*queue.Line {
 // ahead counts the requests that are expected to start before one, and returns the device time that they are likely to take.
 func (g *Grid) ahead(w *waiter) (*reprisev1.QueueAhead, model.Time) {
 	a := g.order.Ahead(&w.Request, w.line.rivals())
+	if g.Rules().ForetellsExpress() {
+		a.OtherProjects += a.Express
+	}
 	return &reprisev1.QueueAhead{OtherProjects: uint32(a.OtherProjects), SameProject: uint32(a.SameProject), Own: uint32(a.Own)}, a.Work
 }
 

@@ -10,6 +10,8 @@ type Ahead struct {
 	OtherProjects, SameProject, Own int
 	// Work is the device time that they are likely to take.
 	Work model.Time
+	// Express counts those of heavier projects that pass it all the same. They are not in the rest.
+	Express int
 }
 
 // Ahead estimates what comes before a request in some lines, of which its own is one. It supposes that no more arrive.
@@ -31,11 +33,12 @@ func (q *Queue) Ahead(r *Request, lines []*Line) Ahead {
 			colleagues = colleagues.plus(e.passing(l, s.members, user, own.workMs))
 		}
 	}
+	e.overtaking = 0
 	for _, l := range lines {
 		others = others.plus(e.passing(l, l.projects, user.project, own.workMs+colleagues.workMs))
 	}
 	workMs := min(model.Time(own.workMs+colleagues.workMs+others.workMs), forever/2/millisecond)
-	return Ahead{others.count, colleagues.count, own.count, workMs * millisecond}
+	return Ahead{others.count, colleagues.count, own.count, workMs * millisecond, e.overtaking}
 }
 
 type estimate struct {
@@ -43,6 +46,8 @@ type estimate struct {
 	request *Request
 	express bool
 	weighed int
+	// overtaking counts the express requests of accounts that are not below the level.
+	overtaking int
 }
 
 func (e *estimate) weigh(workMs int64) float64 {
@@ -56,16 +61,20 @@ func (e *estimate) passing(l *Line, seats *tree[*seat], self *Account, workMs in
 		return s.rank < level || s.rank == level && s.node.own.oldest.compare(e.request.age()) < 0
 	}
 	sum := seats.front(below)
+	overtaking := seats.sum().express - sum.express
 	leaveOut := func(s *seat, count int) {
 		sum.count, sum.workMs = sum.count-count, sum.workMs-s.node.own.workMs/int64(s.node.own.count)*int64(count)
 	}
 	if s, seated := self.seats.Get(l.number); seated && below(s) {
 		leaveOut(s, s.node.own.count)
 		sum.express -= s.node.own.express
+	} else if seated {
+		overtaking -= s.node.own.express
 	}
 	if e.express {
 		return summary{count: sum.express, workMs: int64(sum.express) * min(sum.workMs/int64(max(sum.count, 1)), int64(expressLength/millisecond))}
 	}
+	e.overtaking += overtaking
 	seats.visit(sieve{length: forever}, func(s *seat) bool {
 		if !below(s) || e.weighed == maxWeighed {
 			return false

@@ -136,3 +136,19 @@ func TestAheadForetellsTheTurns(t *testing.T) {
 		q.Remove(r)
 	}
 }
+
+func TestAheadCountsTheExpressRequestsOfAHeavierProject(t *testing.T) {
+	var q queue.Queue
+	var line queue.Line
+	q.Advance(0)
+	q.Charge(q.User("big", "bob"), 1000*second, 0)
+	long, short := &queue.Request{Length: 100 * second, Least: 100 * second}, &queue.Request{Length: second, Least: second, Since: 1}
+	q.Add(&line, q.User("lab", "ada"), long)
+	q.Add(&line, q.User("big", "cy"), short)
+	if a := q.Ahead(long, []*queue.Line{&line}); !short.Before(long) || a != (queue.Ahead{Express: 1}) {
+		t.Errorf("the long one is told %+v", a)
+	}
+	if a := q.Ahead(short, []*queue.Line{&line}); a != (queue.Ahead{}) {
+		t.Errorf("the short one is told %+v", a)
+	}
+}

@@ -29,3 +29,6 @@ func (s Set) WeighsGaps() bool { return s.Version() >= 5 }
 
 // CountsRivals says that a booker's gap grows with the shares of all who wait and have a better right. Before, one of many equals could take half of a device.
 func (s Set) CountsRivals() bool { return s.Version() >= 5 }
+
+// ForetellsExpress says that a request's place counts the express requests of those who have used more. Before, it left them out.
+func (s Set) ForetellsExpress() bool { return s.Version() >= 5 }

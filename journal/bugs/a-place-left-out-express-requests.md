@@ -1,0 +1,13 @@
+# A place in the queue left out express requests
+
+**How it showed.** A request could be told that it was first, while short ones of a heavier project went before it.
+
+**Found by.** An independent tester (a model), by reading.
+
+**Cause.** The estimate looked only at projects that had used less.
+
+**Fix.** From semantics 5, the place counts them.
+
+**Test.** `TestAheadCountsTheExpressRequestsOfAHeavierProject`.
+
+**What is left.** The likely start leaves out their minute or less each. The place still counts requests that wait for quota.

@@ -8,10 +8,8 @@ pauses past that second. Any program that answers a client with `book(at=now() +
 
 | Option | Verdict |
 |---|---|
-| Hold the first message after a pause until a fresh marker | It adds a seal's time to each step of a slow loop, and does nothing for a request that load delays. Not built. |
+| Hold the first message after a pause until a fresh marker | It adds a seal's time to each step of a slow loop, and does nothing for a request that load delays. It was [built for timers](a-timer-ended-early-on-an-idle-cluster.md). |
 | Shorter idle epochs | It only narrows the hole, and an idle cluster's journal grows faster. Not built. |
 | Grant the rest of the window, if the start was in time by the cell's clock | Chosen. At most a second and a tenth of the window are cut. |
-
-`now()` is still up to half a second old after a pause, so a timer that is set then can end that much sooner on a wall clock.
 
 **Tests.** `TestAStatedTimeSurvivesAnIdleEpoch` plays it in logical time. The upgrade's test is unchanged.

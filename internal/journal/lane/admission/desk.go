@@ -33,6 +33,7 @@ type Desk struct {
 	held    heldOffers
 	work    gridWork
 	reserve reserve
+	clock   clock
 
 	// Backlogs rations client messages.
 	Backlogs ceilings.Backlogs
@@ -85,6 +86,9 @@ func (d *Desk) Receive(from actor.Addr, msg any) bool {
 func (d *Desk) Tick() {
 	d.held.expire(d.env.Uptime())
 	d.askCancelling()
+	if d.clock.givesUp(d.env.Uptime()) {
+		d.retryHeld()
+	}
 }
 
 // BeginEpoch proposes a seal, or a marker with its decisions, and the offers that have waited for it.
@@ -92,6 +96,7 @@ func (d *Desk) Tick() {
 func (d *Desk) BeginEpoch(seal model.Seal, packed []byte, gridAt model.Epoch) {
 	d.writer.BeginEpoch(seal, packed)
 	d.work.beginEpoch(seal.Epoch, gridAt)
+	d.clock = clock{setAt: d.env.Uptime()}
 	d.retryHeld()
 	d.writer.Propose()
 }
@@ -174,6 +179,7 @@ func (d *Desk) offered(from actor.Addr, offer *meshpb.Offer) {
 			return
 		}
 		d.announceCancel(offer.Inputs)
+		d.awaitMarker(offer.Inputs)
 		d.admitOrHold(heldOffer{from: from, offer: offer, epoch: epoch, queue: d.queueOf(from, offer.Inputs), expires: d.env.Uptime() + holdFor})
 	}
 }
@@ -191,7 +197,7 @@ func (d *Desk) admitOrHold(h heldOffer) {
 	// A gateway's offers belong to different clients, so they do not queue behind each other.
 	_, ofLane := h.from.Port.Lane()
 	ordered := ofLane || h.from.Node.Role() != model.Journal
-	if h.epoch <= d.writer.Epoch && d.writer.Admitting() && (!ordered || !slices.Contains(d.held.ordered, h.from)) && !d.spent(h.queue, h.offer.Inputs) {
+	if h.epoch <= d.writer.Epoch && d.writer.Admitting() && !d.clock.awaited() && (!ordered || !slices.Contains(d.held.ordered, h.from)) && !d.spent(h.queue, h.offer.Inputs) {
 		delete(d.held.unordered, offerName{h.from, h.offer.Id})
 		if h.queue == requests && d.refuses(h.from, h.offer, d.policy.Charge(h.offer.Inputs)) {
 			return

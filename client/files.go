@@ -103,7 +103,9 @@ func (c *Client) Upload(ctx context.Context, job uint64, progress func(done, tot
 	// Each researcher's files are paced, so a long list may wait behind others.
 	patient := c.RetryingFor(c.retryFor + time.Duration(len(contents))*patiencePerFile)
 	for ctx = inOneHistory(ctx); ; {
-		kept, err := CallSlow(ctx, patient, time.Second/2, API.KeepFiles, request)
+		kept, err := awaitRoom(ctx, c, func() (*reprisev1.KeepFilesResponse, error) {
+			return CallSlow(ctx, patient, time.Second/2, API.KeepFiles, request)
+		})
 		if err != nil || len(kept.Lacking) == 0 {
 			return err
 		} else if err := u.round(ctx, contents, kept.Lacking); err != nil {

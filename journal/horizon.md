@@ -38,13 +38,13 @@ The price is that a data set in steady use is archived once in each generation. 
 
 A full archive never gets the present. A record is then made of what it has, and [alone tells a restore of the move](bugs/a-full-archive-could-not-be-freed.md).
 
-A lineage also deletes from the ancestors whose whole history it holds, unless another lineage there may need them. One that has an heir deletes nothing.
+A lineage also deletes from the ancestors whose whole history it holds, unless another lineage there may need them. One that has an heir deletes nothing. A second heir first [gives the ancestor that record](bugs/a-second-recovery-missed-the-firsts-horizon.md).
 
 ## The seeded test
 
     go test ./internal/history/horizon -run EachRead -seed 1000 -seeds 40 -timeout 0
 
-Each seed takes a whole cluster in one process through holds, tags and late messages, moves under remounts and late deletions, a full archive, lost and damaged objects, new disks, old folders, recoveries, rewinds and restores.
+Each seed takes a whole cluster in one process through holds, tags and late messages, moves under remounts and late deletions, a full archive, lost and damaged objects, new disks, old folders, recoveries, second recoveries, rewinds with and without a retention, and restores.
 Each read must give its earlier answer, or say that it has expired or is lost, with a cause that allows it. Seeds 0 and 1 run with the other tests.
 They failed when each of four bugs was put back: a missing claim taken for a deleted one, a trusted run of the catalog, a result erased by a tag, and an archive that told old folders nothing.
 It runs on a real clock, so a seed takes about a minute, and fixes the steps but not their timing.

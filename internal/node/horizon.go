@@ -88,14 +88,17 @@ func (e *expiry) step(ctx context.Context, api *gateway.Gateway, collector *hori
 	if control, _ := monitor.Ask[*reprisev1.LocalReplica](ctx, e.mesh, actor.LanePort(model.ControlLane), lane.Describe{}); control.GetLeader() != e.mesh.ID().String() {
 		return nil
 	}
-	switch h, err := api.Horizon(ctx); {
-	case err != nil:
+	h, err := api.Horizon(ctx)
+	if err != nil {
 		return err
-	case h.GetAt().GetEpoch() < e.history.Horizon().GetEpoch():
-		return api.RepeatMove(ctx)
-	case h == nil:
+	}
+	collected := h.GetCollectedEpoch() >= h.GetChangedEpoch()
+	switch wasBehind, err := api.RepeatMove(ctx, h.GetAt().GetEpoch()); {
+	case !wasBehind && collected && h.GetRetention() == 0:
 		return nil
-	case h.CollectedEpoch >= h.ChangedEpoch:
+	case wasBehind || err != nil:
+		return err
+	case collected:
 		return api.Retain(ctx, h)
 	default:
 		if err := collector.Collect(ctx, h); err != nil {

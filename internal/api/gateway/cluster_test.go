@@ -161,7 +161,7 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	}))
 	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source(), Log: c.log})
-	g.ServeHorizon(&horizon.Collector{Archive: must(archive.Open(c.t.TempDir())), Source: history.Source(), Known: history.Horizon, Look: func(context.Context) {}})
+	g.ServeHorizon(&horizon.Collector{Archive: must(archive.Open(c.t.TempDir())), Source: history.Source(), Known: history.Horizon, Look: func(context.Context) {}, Read: context.Context.Err})
 	g.ServeLogins(c.provider)
 	g.MountInternal(history.Handler())
 	c.gateways = append(c.gateways, g)

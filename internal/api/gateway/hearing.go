@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
 )
 
 // Any program may reply to any address. A session hears the jobs that it has written to or named, and each service
@@ -309,7 +310,7 @@ func (s *search) readPart(ctx context.Context, t *trail, part int, after, throug
 		return err
 	}
 	defer s.hearing.tapes.Release(1)
-	return s.hearing.g.history.SparseTape(ctx, model.CellOf(model.JobID(t.id), part, t.job.lanes), epoch, through, func(inputs []byte) error {
+	err := s.hearing.g.history.SparseTape(ctx, model.CellOf(model.JobID(t.id), part, t.job.lanes), epoch, through, func(inputs []byte) error {
 		if err := s.hearing.g.door.awaitRead(ctx, len(inputs)); err != nil {
 			return err
 		}
@@ -337,4 +338,8 @@ func (s *search) readPart(ctx context.Context, t *trail, part int, after, throug
 		}
 		return nil
 	})
+	if errors.Is(err, history.ErrExpired) {
+		return nil // It proves nothing, and another caller may.
+	}
+	return err
 }

@@ -30,7 +30,11 @@ import (
 const storeAnswersWithin = 500 * time.Millisecond
 
 // ServeHorizon lets operators move the horizon, unless the collector is nil. It comes before Serve.
-func (g *Gateway) ServeHorizon(collector *horizon.Collector) { g.collector = collector }
+func (g *Gateway) ServeHorizon(collector *horizon.Collector) {
+	if g.collector = collector; collector != nil {
+		collector.Lenders = g.lenders
+	}
+}
 
 // Horizon returns the journal's, or nil if it has never been set.
 func (g *Gateway) Horizon(ctx context.Context) (*journalpb.GridHorizon, error) {
@@ -123,6 +127,8 @@ func (g *Gateway) MoveHorizon(ctx context.Context, r *connect.Request[reprisev1.
 		return respond(preview, err)
 	} else if err := g.mustHaveConditions(ctx); err != nil {
 		return nil, err
+	} else if _, err := g.RepeatMove(ctx, from); err != nil {
+		return nil, refuse(connect.CodeUnavailable, "the horizon cannot move until this node knows where the archive has it: %v", err)
 	} else if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}}); err != nil {
 		return nil, err
 	}
@@ -150,6 +156,10 @@ func (g *Gateway) Retain(ctx context.Context, h *journalpb.GridHorizon) error {
 	if h.Retention == 0 || int64(now)-h.Retention < h.At.GetTime()+step {
 		return nil
 	}
+	// An old archive may have been restored for jobs that are past the retention by now. Its operator gets a step's time to say so.
+	if wait, err := g.collector.Archive.RestoreWait(ctx, time.Duration(step)); wait > 0 || err != nil {
+		return err
+	}
 	to, err := horizon.Latest(ctx, g.history, model.Epoch(h.At.GetEpoch()), model.Epoch(epoch), now-model.Time(h.Retention))
 	if to.GetTime() < h.At.GetTime()+step {
 		return err
@@ -158,8 +168,16 @@ func (g *Gateway) Retain(ctx context.Context, h *journalpb.GridHorizon) error {
 	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}})
 }
 
-// RepeatMove journals the horizon of the archive's record, since a rewind or a recovery has given that move up.
-func (g *Gateway) RepeatMove(ctx context.Context) error {
+// RepeatMove journals the horizon of the archive's record, if a rewind, a recovery or a restore has given that move up.
+// It comes before every other move, and before anything is collected, since no hold can follow those.
+func (g *Gateway) RepeatMove(ctx context.Context, journaled uint64) (wasBehind bool, _ error) {
+	if err := g.collector.Read(ctx); err != nil || journaled >= g.collector.Known().GetEpoch() {
+		return false, err
+	}
+	return true, g.repeatMove(ctx)
+}
+
+func (g *Gateway) repeatMove(ctx context.Context) error {
 	own, err := horizon.Own(ctx, g.collector.Archive, g.collector.Source)
 	if own.GetEpoch() == 0 || g.needHorizonRules() != nil {
 		return err
@@ -226,7 +244,7 @@ func (g *Gateway) mustBeKept(ctx context.Context, job *reprisev1.Job) error {
 	if expired == nil || !job.ArgsOmitted && record.ManifestOf(job.Spec) == nil {
 		return expired
 	}
-	lenders, err := horizon.Lenders(func(query *journalpb.Query) (*journalpb.Answer, error) {
+	lenders, err := g.lenders(ctx, func(query *journalpb.Query) (*journalpb.Answer, error) {
 		if query.GetJob() != job.Id { // which the caller may read
 			query.Viewer = access.CallerOf(ctx).Viewer()
 		}

@@ -32,7 +32,9 @@ type Gap struct {
 	// Some epochs were passed over only because the node had no archive.
 	Unarchived bool `protobuf:"varint,4,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	// The epochs had expired, and a restore found no copy of the catalog. Nothing can fill such a gap.
-	Expired       bool `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The first epoch of the latest stretch that was passed over. Earlier releases left it out.
+	FromEpoch     uint64 `protobuf:"varint,6,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,11 +104,18 @@ func (x *Gap) GetExpired() bool {
 	return false
 }
 
+func (x *Gap) GetFromEpoch() uint64 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
 var File_reprise_history_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"\x97\x01\n" +
+	" reprise/history/v1/catalog.proto\x12\x12reprise.history.v1\"\xb6\x01\n" +
 	"\x03Gap\x12\x19\n" +
 	"\blast_job\x18\x01 \x01(\x04R\alastJob\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12%\n" +
@@ -114,7 +123,9 @@ const file_reprise_history_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"unarchived\x18\x04 \x01(\bR\n" +
 	"unarchived\x12\x18\n" +
-	"\aexpired\x18\x05 \x01(\bR\aexpiredB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
+	"\aexpired\x18\x05 \x01(\bR\aexpired\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x06 \x01(\x04R\tfromEpochB8Z6github.com/reprise-grid/reprise/internal/gen/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_catalog_proto_rawDescOnce sync.Once

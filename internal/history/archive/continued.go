@@ -11,18 +11,30 @@ import (
 // end can no longer be compared. So each record names the ancestors that were found to be continued.
 
 // Continued returns the nearest ancestors in the archive, up to the first that has a history of its own, or may have.
-func (a *Archive) Continued(ctx context.Context) (continued []string, _ error) {
+func (a *Archive) Continued(ctx context.Context) ([]string, error) {
 	if _, parent := a.descent(); parent == nil || parent.location != a.location {
 		return nil, nil
 	}
+	// A read that fails makes an ancestor pass for a history of its own, and no later record could tell otherwise. So that takes two looks.
+	continued, stopped, err := a.lookForContinued(ctx)
+	if stopped && err == nil {
+		var again []string
+		if again, _, err = a.lookForContinued(ctx); len(again) > len(continued) {
+			continued = again
+		}
+	}
+	return continued, err
+}
+
+func (a *Archive) lookForContinued(ctx context.Context) (continued []string, stopped bool, _ error) {
 	all, err := a.Lineages(ctx)
 	find := func(id string) int { return slices.IndexFunc(all, func(l Lineage) bool { return l.ID == id }) }
 	for at := find(a.Lineage()); at >= 0 && len(continued) < len(all); continued = append(continued, all[at].ID) {
 		if at = find(all[at].Parent); at < 0 || all[at].Leaf {
-			break
+			return continued, at >= 0, err
 		}
 	}
-	return continued, err
+	return continued, false, err
 }
 
 // markSwept tells the lineages that an heir's horizon has emptied from those that are damaged.

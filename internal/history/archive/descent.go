@@ -52,6 +52,11 @@ func (a *Archive) locate(ctx context.Context, origin *historypb.Origin) (*histor
 	for ancestor := origin; ancestor != nil; ancestor = ancestor.Before {
 		located.Archive, located.Lineage = cmp.Or(ancestor.Archive, located.Archive), cmp.Or(ancestor.Lineage, Root)
 		located.Before = ancestor.Before
+		if located.Archive == a.location { // The recovery may have been made without it.
+			if err := TakeHeirsHorizon(ctx, a.location, located.Lineage); err != nil && !errors.Is(err, ErrSwept) {
+				return nil, err
+			}
+		}
 		if found, err := locateIn(ctx, located); found || err != nil {
 			// What the parent had when the recovery was planned is read with the same forks.
 			if located.Lineage == origin.Lineage && slices.Equal(located.Forks, origin.Forks) {

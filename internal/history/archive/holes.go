@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -108,8 +110,13 @@ func (a *Archive) acceptLosses(ctx context.Context, lane model.LaneID) error {
 	return nil
 }
 
-// AcceptedLoss reports whether a restore has gone on without some of the control lane, though that may have expired since.
-func (a *Archive) AcceptedLoss() bool {
-	_, parent := a.descent()
-	return slices.ContainsFunc(a.lost, func(h *historypb.Hole) bool { return h.Lane == uint32(model.ControlLane) }) || parent != nil && parent.AcceptedLoss()
+// AcceptedLoss returns the end of the latest restore that has gone on without some of the control lane, though that may have expired since, or 0.
+// No loss of a later epoch has been accepted.
+func (a *Archive) AcceptedLoss() model.Epoch {
+	if slices.ContainsFunc(a.lost, func(h *historypb.Hole) bool { return h.Lane == uint32(model.ControlLane) }) {
+		return model.Epoch(cmp.Or(a.pin.GetEpoch(), math.MaxUint64))
+	} else if _, parent := a.descent(); parent != nil {
+		return parent.AcceptedLoss()
+	}
+	return 0
 }

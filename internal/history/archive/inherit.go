@@ -28,7 +28,7 @@ const (
 )
 
 // heritage matches the names in a lineage that an heir may read. Its groups are by how many folders down the objects lie.
-var heritage = regexp.MustCompile(`^(?:(cluster|origin|(?:first-token|recovery)-\d+)|((?:lane|packs|rolls|runs)-\d+|catalog|extracts|horizon)|(files)|(tables-\d+))$`)
+var heritage = regexp.MustCompile(`^(?:(cluster|origin|(?:first-token|recovery)-\d+)|((?:lane|packs|rolls|runs)-\d+|catalog|extracts|horizon|twins)|(files)|(tables-\d+))$`)
 
 // openInherited is openParent for the lineage's own origin. It takes the copy, if there is one.
 func (a *Archive) openInherited(ctx context.Context, origin *historypb.Origin) (*Archive, error) {
@@ -69,6 +69,12 @@ func (a *Archive) CopyInherited(ctx context.Context, check func(copied *Archive)
 	}
 	defer copied.Close()
 	if err := check(copied); err != nil {
+		return err
+	}
+	// The heir's first sweep takes the twins. A restore that has lost the record is partial.
+	if h, err := copied.ownHorizon(ctx); err != nil && !IsLoss(err) {
+		return err
+	} else if err := copied.mendFirsts(ctx, h); err != nil {
 		return err
 	}
 	return a.mark(ctx, a.key(inheritedKey))

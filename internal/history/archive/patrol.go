@@ -110,6 +110,7 @@ func (a *Archive) lostSegments(ctx context.Context, lane model.LaneID, count uin
 		return nil, err
 	}
 	excused = index.Merged(slices.Concat(excused, own)...)
+	a.listTwins(ctx, listed, segmentID{lane, own.Skip(0)})
 	lost := listed.lacking(lane, count, excused)
 	earlier, err := a.lostEarlier(ctx, lane, min(count, listed.inherited), excused)
 	if len(lost) > 0 && (err == nil || errors.As(err, new(lackError))) {

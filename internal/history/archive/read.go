@@ -43,6 +43,11 @@ func (a *Archive) receipt(ctx context.Context, id segmentID) (*historypb.Receipt
 	if !cached {
 		receipt = new(historypb.Receipt)
 		err := holder.readMessage(ctx, stem+receiptSuffix, receipt)
+		if IsLoss(err) {
+			if twin := holder.twinOf(ctx, stem+receiptSuffix); twin != "" && holder.readMessage(ctx, twin, receipt) == nil {
+				err = nil
+			}
+		}
 		if err == nil || errors.Is(err, ErrMissing) {
 			if foreign := holder.Foreign(ctx); foreign != nil {
 				return nil, nil, foreign
@@ -70,6 +75,11 @@ func (a *Archive) readRange(ctx context.Context, key string, offset, size uint64
 	defer cancel()
 	data, err := a.store.ReadRange(ctx, key, offset, size)
 	if errors.Is(err, ErrMissing) {
+		if twin := a.twinOf(ctx, key); twin != "" {
+			if data, err := a.store.ReadRange(ctx, twin, offset, size); err == nil {
+				return data, nil
+			}
+		}
 		return nil, a.noteDamage(ctx, key)
 	} else if err != nil {
 		return nil, a.unreadable(fmt.Errorf("object %s: %w", key, err))

@@ -24,6 +24,14 @@ func (a *Archive) ClaimWait(ctx context.Context, file string, period time.Durati
 	return a.wait(ctx, a.claimKey(file), period)
 }
 
+// RestoreWait returns how long it is until a restore began the lineage a period ago, or 0 if none began it.
+func (a *Archive) RestoreWait(ctx context.Context, period time.Duration) (time.Duration, error) {
+	if origin, _ := a.descent(); origin.GetArchive() == "" {
+		return 0, nil
+	}
+	return a.wait(ctx, a.key(originKey), period)
+}
+
 // ripening is what a replica knows of how long its segments have been archived.
 type ripening struct {
 	// The segments before old have been for long enough, and those before seen since seenAt.

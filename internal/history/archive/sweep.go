@@ -44,12 +44,10 @@ func (a *Archive) Sweep(ctx context.Context) error {
 	})
 	if failure := deleting.Wait(); failure != nil {
 		return fmt.Errorf("archive %s: %w", a.location, failure)
+	} else if err != nil {
+		return err
 	}
-	// They come last, since the archive may have had no room.
-	for lane := 0; err == nil && lane < len(h.Segments); lane++ {
-		err = a.mendFirst(ctx, h, model.LaneID(lane), 0)
-	}
-	return err
+	return a.mendFirsts(ctx, h) // They come last, since the archive may have had no room.
 }
 
 func (a *Archive) delete(ctx context.Context, key string) error {

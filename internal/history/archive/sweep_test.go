@@ -186,6 +186,7 @@ func (p past) collect(t *testing.T, location string, checkpoint int, step func()
 	defer kept.Close()
 	kept.WrapStore(func(s store.Store) store.Store { return stepped{s, step} })
 	collector := horizon.Collector{
+		Lenders: func(context.Context, horizon.Ask) (map[uint64]bool, error) { return map[uint64]bool{}, nil },
 		Archive: kept, Source: opened.Source(), Catalog: p.catalog,
 		Archived: func(context.Context, model.Epoch) error { return nil },
 		SecureCatalog: func(context.Context, model.Epoch, *historypb.Horizon) (*historypb.TableCopy, error) {

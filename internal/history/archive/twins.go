@@ -23,7 +23,8 @@ import (
 const (
 	twinSuffix = ".twin"
 	// twinFolder has the twins of first segments, under the number of their record.
-	twinFolder = "twins/"
+	twinFolder    = "twins/"
+	segmentSuffix = "segment"
 )
 
 // twins are objects with the same bytes.
@@ -94,6 +95,45 @@ func (a *Archive) mend(ctx context.Context, t twins, young time.Duration) error 
 	return nil
 }
 
+func (a *Archive) twinStem(h *historypb.Horizon, lane model.LaneID) string {
+	return a.key(fmt.Sprintf("%s%012d-lane-%d.", twinFolder, h.Number, lane))
+}
+
+// twinOf returns the twin of a receipt or a segment's object, or nothing. It is for those who only read an archive, since its cluster mends it instead.
+func (a *Archive) twinOf(ctx context.Context, key string) string {
+	if a.reader != nil {
+		return ""
+	}
+	h, _ := a.ownHorizon(ctx) // The caller has an error to report.
+	for lane, first := range h.GetSegments() {
+		if id := (segmentID{model.LaneID(lane), first}); !strings.HasPrefix(key, a.key(id.stem())) {
+			continue
+		} else if strings.HasSuffix(key, receiptSuffix) {
+			return a.twinStem(h, id.lane) + receiptSuffix
+		}
+		return a.twinStem(h, model.LaneID(lane)) + segmentSuffix
+	}
+	return ""
+}
+
+// listTwins adds a segment to a listing, as far as its twins stand in for it.
+func (a *Archive) listTwins(ctx context.Context, listed laneListing, id segmentID) {
+	for suffix, found := range map[string]numbers{receiptSuffix: listed.receipts, segmentSuffix: listed.objects} {
+		if found.has(id.number) || id.number == 0 {
+			continue
+		} else if twin := a.twinOf(ctx, a.key(id.stem()+suffix)); twin != "" && a.has(ctx, twin) == nil {
+			found.add(id.number)
+		}
+	}
+}
+
+func (a *Archive) mendFirsts(ctx context.Context, h *historypb.Horizon) (err error) {
+	for lane := 0; err == nil && lane < len(h.GetSegments()); lane++ {
+		err = a.mendFirst(ctx, h, model.LaneID(lane), 0)
+	}
+	return err
+}
+
 // mendFirst looks after the first segment that one of the lineage's records keeps of a lane, unless that is an ancestor's.
 func (a *Archive) mendFirst(ctx context.Context, h *historypb.Horizon, lane model.LaneID, young time.Duration) error {
 	if int(lane) >= len(h.Segments) || h.Segments[lane] == 0 {
@@ -103,7 +143,7 @@ func (a *Archive) mendFirst(ctx context.Context, h *historypb.Horizon, lane mode
 	if holder != a {
 		return err
 	}
-	twin, receipt := a.key(fmt.Sprintf("%s%012d-lane-%d.", twinFolder, h.Number, lane)), new(historypb.Receipt)
+	twin, receipt := a.twinStem(h, lane), new(historypb.Receipt)
 	read := func(ctx context.Context, key string) error { return a.readMessage(ctx, key, receipt) }
 	if err := a.mend(ctx, twins{[]string{twin + receiptSuffix, stem + receiptSuffix}, read}, young); err != nil {
 		return err
@@ -112,7 +152,7 @@ func (a *Archive) mendFirst(ctx context.Context, h *historypb.Horizon, lane mode
 	} else if err != nil {
 		return err
 	}
-	return a.mend(ctx, a.twinsBySum(receipt.Sha256, twin+"segment", receipt.Object), young)
+	return a.mend(ctx, a.twinsBySum(receipt.Sha256, twin+segmentSuffix, receipt.Object), young)
 }
 
 // mendRecord looks after one of the lineage's records, and the extracts and the catalog that it names.

@@ -98,19 +98,19 @@ func hasSeal(ctx context.Context, src history.Source, seal model.Seal) (bool, er
 }
 
 // Freeze returns the files once they reach an epoch, or history.ErrBehind. A gap must not spread
-// to other replicas while the archive may yet be mended, so it is allowed only if the loss is for good.
-func (c *Catalog) Freeze(ctx context.Context, atLeast model.Epoch, lostForGood bool) (*runs.Frozen, error) {
+// to other replicas while the archive may yet be mended, so it is allowed only if it lies by the epoch through which losses have been accepted.
+func (c *Catalog) Freeze(ctx context.Context, atLeast, accepted model.Epoch) (*runs.Frozen, error) {
 	c.Secure(ctx, atLeast)
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if c.store == nil || c.saved < atLeast {
 		return nil, history.ErrBehind
 	}
-	return c.store.freezeIfWhole(lostForGood)
+	return c.store.freezeIfWhole(accepted)
 }
 
-func (s *store) freezeIfWhole(lostForGood bool) (*runs.Frozen, error) {
-	if s.gap != nil && !s.gap.Expired && !lostForGood || !s.mending.saved && (!lostForGood || !cluster.Damaged(s.mending.failure)) {
+func (s *store) freezeIfWhole(accepted model.Epoch) (*runs.Frozen, error) {
+	if s.hasMendableGap(accepted) || !s.mending.saved && !s.mending.givenUp(accepted) {
 		return nil, history.ErrBehind
 	}
 	return s.Freeze()

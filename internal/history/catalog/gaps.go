@@ -46,8 +46,10 @@ func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, v
 		c.mu.Lock()
 		if expired {
 			c.store.gap = &historypb.Gap{Expired: true, LacksRequests: c.store.gap.GetLacksRequests()}
+		} else if !c.passesExpired && c.store.gap.GetExpired() { // The restore's excuse does not cover later damage.
+			c.store.gap = &historypb.Gap{LacksRequests: c.store.gap.LacksRequests}
 		}
-		err = c.store.noteGap(g, max(passed, c.seal.Time, c.store.opened.Time), fmt.Sprintf("epochs %d to %d cannot be read: %v", max(from, 1), g.Epoch(), damage))
+		err = c.store.noteGap(g, from, max(passed, c.seal.Time, c.store.opened.Time), fmt.Sprintf("epochs %d to %d cannot be read: %v", max(from, 1), g.Epoch(), damage))
 		c.mu.Unlock()
 		if from, passed = g.Epoch()+1, g.Time(); err != nil {
 			return err
@@ -69,8 +71,8 @@ func (c *Catalog) gridAfter(ctx context.Context, from, before model.Epoch) (*gri
 	return nil, err
 }
 
-// noteGap takes what the grid holds after a gap that began at that time, or 0 if that is unknown.
-func (s *store) noteGap(g *grid.Grid, began model.Time, cause string) error {
+// noteGap takes what the grid holds after a gap that began with an epoch and at a time. Either is 0 if it is unknown.
+func (s *store) noteGap(g *grid.Grid, from model.Epoch, began model.Time, cause string) error {
 	v, known := &view{store: s}, map[uint64]bool{}
 	before, lastJob := v.lastJob(), uint64(0)
 	for jobs := new(reprisev1.ListJobsRequest); ; {
@@ -104,7 +106,7 @@ func (s *store) noteGap(g *grid.Grid, began model.Time, cause string) error {
 		}
 	}
 	whole := before+s.noteRequests(g, before) >= lastJob || g.KnowsRequestsSince(began)
-	s.gap = &historypb.Gap{LastJob: lastJob, Cause: cause, LacksRequests: s.gap.GetLacksRequests() || !whole, Unarchived: s.gap.GetUnarchived(), Expired: s.gap.GetExpired()}
+	s.gap = &historypb.Gap{FromEpoch: uint64(from), LastJob: lastJob, Cause: cause, LacksRequests: s.gap.GetLacksRequests() || !whole, Unarchived: s.gap.GetUnarchived(), Expired: s.gap.GetExpired()}
 	s.bulk[gapKey] = model.Marshal(s.gap)
 	return v.err
 }
@@ -131,14 +133,19 @@ func (s *store) lostWith(query *journalpb.Query, answer *journalpb.Answer) error
 	return nil
 }
 
-// Problem says what the catalog lacks, if an operator may yet mend that.
-func (c *Catalog) Problem() error {
+// hasMendableGap passes over what a restore has given up, which has accepted the losses through an epoch.
+func (s *store) hasMendableGap(accepted model.Epoch) bool {
+	return s.gap != nil && !s.gap.Expired && (accepted == 0 || s.gap.FromEpoch > uint64(accepted))
+}
+
+// Problem says what the catalog lacks, if an operator may yet mend that. Losses through some epoch have been accepted.
+func (c *Catalog) Problem(accepted model.Epoch) error {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if c.store == nil {
 		return nil
-	} else if c.store.gap == nil || c.store.gap.Expired {
-		return c.store.mending.problem()
+	} else if !c.store.hasMendableGap(accepted) {
+		return c.store.mending.problem(accepted)
 	} else if c.store.gap.Unarchived {
 		return errUnarchived
 	}

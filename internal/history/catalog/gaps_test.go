@@ -30,8 +30,10 @@ func TestTheCatalogGoesOnPastDamagedHistory(t *testing.T) {
 	j, path := busyJournal(t), disk.NewMem(1)
 	for range 2 {
 		c, stop := run(t, path, &damagedLane{lane{Journal: j, end: j.Epoch()}, 30})
-		if wantGridsAnswers(t, c, j); c.Problem() == nil {
+		if wantGridsAnswers(t, c, j); c.Problem(0) == nil {
 			t.Fatal("the gap is not reported")
+		} else if c.Problem(20) == nil || c.Problem(40) != nil {
+			t.Errorf("after a partial restore before the gap: %v; after one behind it: %v", c.Problem(20), c.Problem(40))
 		}
 		stop()
 	}
@@ -46,7 +48,7 @@ func TestAJobThatEndedInAGapIsNeitherRunningNorUnknown(t *testing.T) {
 	s.noteJob(&reprisev1.Job{Id: 1, State: reprisev1.JobState_JOB_STATE_RUNNING, Spec: new(reprisev1.JobSpec)})
 	forgetful, err := grid.Load(nil)
 	if err == nil {
-		err = s.noteGap(forgetful, 0, "a test says so")
+		err = s.noteGap(forgetful, 0, 0, "a test says so")
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 // A catalog of semantics 4, or a copy of one, has an empty row for the large result of each job that was amended after the grid
@@ -28,6 +30,8 @@ const (
 	resultsAtOnce = 8
 	// One run of the grid serves jobs whose ends are up to nearEpochs apart.
 	nearEpochs = 6000
+	// donorFolder holds a copy from the archive while results are taken from it.
+	donorFolder = "mended-catalog"
 )
 
 // mending is how far a store's results have been mended.
@@ -46,11 +50,17 @@ func (c *Catalog) mend(ctx context.Context, table *runs.Table, changes chan<- fu
 		}
 	}
 	for rest := retryAfter; ctx.Err() == nil; rest = min(2*rest, time.Minute) {
+		mended := map[uint64]bool{}
+		found := func(job uint64, result *reprisev1.Payload) {
+			mended[job] = true
+			change(func(s *store) { s.restoreResult(job, result) })
+		}
 		erased, err := erasedIn(ctx, table)
 		if err == nil {
-			err = c.deriveResults(ctx, &view{store: &store{Table: table}}, erased, func(job uint64, result *reprisev1.Payload) {
-				change(func(s *store) { s.restoreResult(job, result) })
-			})
+			err = c.deriveResults(ctx, &view{store: &store{Table: table}}, erased, found)
+		}
+		if err == nil {
+			err = c.copyResults(ctx, slices.DeleteFunc(erased, func(job *reprisev1.Job) bool { return mended[job.Id] }), found)
 		}
 		change(func(s *store) {
 			if s.mending = (mending{tried: err == nil || cluster.Damaged(err), failure: err}); err == nil {
@@ -123,6 +133,38 @@ func (c *Catalog) deriveOld(ctx context.Context, saved *view, job *reprisev1.Job
 	return rederive.LoggedResult(ctx, c.src, job, found)
 }
 
+// copyResults is for jobs that have expired. Another replica may have mended them first, and then its copy has them.
+func (c *Catalog) copyResults(ctx context.Context, jobs []*reprisev1.Job, found func(uint64, *reprisev1.Payload)) (err error) {
+	if len(jobs) == 0 || c.Copies == nil {
+		return nil
+	} else if lagging, can := c.src.(interface{ CatchUp(context.Context) }); can {
+		lagging.CatchUp(ctx)
+	}
+	head, err := c.src.Head(ctx)
+	if err := cmp.Or(err, c.fs.RemoveAll(donorFolder)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.fs.RemoveAll(donorFolder)) }()
+	files := disk.Sub(c.fs, donorFolder)
+	if err := adopt(ctx, files, c.src, c.Copies, math.MaxUint64, head.Sealed); err != nil {
+		return err
+	}
+	table, err := runs.Open(files, folder)
+	if err != nil {
+		return err
+	}
+	donor := &view{store: &store{Table: table}}
+	for _, job := range jobs {
+		key := runs.Key{Table: resultsTable, ID: job.Id}
+		if row := donor.value(key); len(row) > 0 {
+			if result := load[reprisev1.Payload](donor, key, row); donor.err == nil {
+				found(job.Id, result)
+			}
+		}
+	}
+	return errors.Join(donor.err, table.Close())
+}
+
 // restoreResult has the job saved again too, which puts its result into the columns.
 func (s *store) restoreResult(id uint64, result *reprisev1.Payload) {
 	if job := s.stored(id); job != nil {
@@ -131,8 +173,12 @@ func (s *store) restoreResult(id uint64, result *reprisev1.Payload) {
 	}
 }
 
-func (m mending) problem() error {
-	if m.failure == nil {
+func (m mending) givenUp(accepted model.Epoch) bool {
+	return accepted > 0 && cluster.Damaged(m.failure)
+}
+
+func (m mending) problem(accepted model.Epoch) error {
+	if m.failure == nil || m.givenUp(accepted) {
 		return nil
 	}
 	return fmt.Errorf("its catalog lacks some jobs' results, and cannot yet derive them again: %w", m.failure)

@@ -3,6 +3,10 @@ package catalog
 import (
 	"context"
 	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -10,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/starts"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
@@ -72,10 +77,15 @@ type shaky struct {
 
 func (s *shaky) Head(ctx context.Context) (history.Head, error) {
 	head, err := s.Journal.Head(ctx)
-	if head.Horizon = s.horizon; s.down.Load() {
+	if head.Sealed, head.Horizon = head.Chained, s.horizon; s.down.Load() {
 		err = history.ErrNoArchive
 	}
 	return head, err
+}
+
+// Times is right only for the last epoch.
+func (s *shaky) Times(context.Context, model.Epoch, model.Epoch) ([]model.Time, error) {
+	return []model.Time{s.Grid.Time()}, nil
 }
 
 func TestErasedResultsAreMendedBeforeTheCatalogIsCopied(t *testing.T) {
@@ -93,15 +103,15 @@ func TestErasedResultsAreMendedBeforeTheCatalogIsCopied(t *testing.T) {
 			src := &shaky{Journal: j, horizon: horizon}
 			src.down.Store(true)
 			c, _ := runToEnd(t, files, src, j.Epoch())
-			historytest.Eventually(t, "a problem", func() bool { return c.Problem() != nil })
-			if _, err := c.Freeze(t.Context(), j.Epoch(), true); !errors.Is(err, history.ErrBehind) {
+			historytest.Eventually(t, "a problem", func() bool { return c.Problem(0) != nil })
+			if _, err := c.Freeze(t.Context(), j.Epoch(), j.Epoch()); !errors.Is(err, history.ErrBehind) {
 				t.Errorf("a copy of the spoiled catalog gave %v", err)
 			} else if answer, err := c.Query(t.Context(), jobQuery(1), j.Epoch()); !errors.Is(err, history.ErrBehind) {
 				t.Errorf("the spoiled catalog answered %v, %v", answer, err)
 			}
 			src.down.Store(false)
 			historytest.Eventually(t, "a copy", func() bool {
-				frozen, err := c.Freeze(t.Context(), j.Epoch(), false)
+				frozen, err := c.Freeze(t.Context(), j.Epoch(), 0)
 				return err == nil && frozen.Close() == nil
 			})
 			for id, lost := range map[uint64]bool{1: horizon > 0, 2: false} {
@@ -110,6 +120,41 @@ func TestErasedResultsAreMendedBeforeTheCatalogIsCopied(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// oneCopy is a shelf with only a spare.
+type oneCopy struct{ *runs.Frozen }
+
+func (oneCopy) Latest(context.Context, uint64) (*historypb.TableCopy, error) { return nil, nil }
+func (s oneCopy) Spare(context.Context) (*historypb.TableCopy, error)        { return s.Copy, nil }
+func (s oneCopy) ReadRun(_ context.Context, run *historypb.TableRun, to io.Writer) error {
+	return s.WriteRun(slices.Index(s.Copy.Runs, run), to)
+}
+
+func TestAResultThatAnotherReplicaMendedOutlivesTheHorizon(t *testing.T) {
+	j, files, others := amendedJournal(t), disk.NewMem(1), disk.NewMem(1)
+	var tables []*runs.Table
+	for _, fs := range []disk.FS{files, others} {
+		_, stop := runToEnd(t, fs, j, j.Epoch())
+		stop()
+		table, err := runs.Open(fs, folder)
+		check(t, err)
+		tables = append(tables, table)
+	}
+	erased := []runs.Row{{Key: mendedKey}, {Key: runs.Key{Table: resultsTable, ID: 1}}}
+	mended, err := tables[1].Freeze()
+	check(t, errors.Join(err, tables[0].Write(erased, tables[0].Mark()), tables[0].Close(), tables[1].Close()))
+
+	live := new(history.Changes)
+	live.Restart(j.Epoch())
+	c := New(files, &shaky{Journal: j, horizon: 20}, live, slog.New(slog.DiscardHandler))
+	c.Copies = &Copies{Shelf: oneCopy{mended}, Released: func() model.Epoch { return 0 }}
+	var running sync.WaitGroup
+	running.Go(func() { c.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	if job := ask(t, c, jobQuery(1), j.Epoch()).Jobs[0]; len(job.Result.GetJson()) != largeResult {
+		t.Errorf("the expired job is %v", job)
 	}
 }
 
@@ -132,7 +177,7 @@ func TestAnArraysErasedResultIsGatheredAgainBehindTheHorizon(t *testing.T) {
 
 	c, _ = runToEnd(t, files, &shaky{Journal: j, horizon: j.Epoch()}, j.Epoch())
 	historytest.Eventually(t, "a copy", func() bool {
-		frozen, err := c.Freeze(t.Context(), j.Epoch(), false)
+		frozen, err := c.Freeze(t.Context(), j.Epoch(), 0)
 		return err == nil && frozen.Close() == nil
 	})
 	if got := ask(t, c, jobQuery(1), j.Epoch()).Jobs[0].Result.GetJson(); got != want || len(want) < 30_000 {

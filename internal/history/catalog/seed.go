@@ -41,7 +41,7 @@ func Seed(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf
 }
 
 // AsOf is Seed and then Freeze, for a catalog of just that epoch.
-func AsOf(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf, segments uint64, epoch model.Epoch, lostForGood bool) (*runs.Frozen, error) {
+func AsOf(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf, segments uint64, epoch, accepted model.Epoch) (*runs.Frozen, error) {
 	for reached := model.Epoch(0); ; {
 		if _, err := Seed(ctx, fs, src, copies, segments, epoch, false); err != nil {
 			return nil, err
@@ -51,7 +51,7 @@ func AsOf(ctx context.Context, fs disk.FS, src history.Source, copies runs.Shelf
 			return nil, err
 		} else if s.opened.Epoch == epoch {
 			defer s.Close()
-			return s.freezeIfWhole(lostForGood)
+			return s.freezeIfWhole(accepted)
 		} else if err := s.Close(); err != nil || s.opened.Epoch == reached {
 			return nil, errors.Join(err, fmt.Errorf("the catalog cannot be derived beyond epoch %d", reached))
 		}

@@ -30,7 +30,7 @@ func (c *Catalog) skipUnarchived(ctx context.Context, from, through model.Epoch)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.store.gap = &historypb.Gap{Unarchived: true}
-	if err := c.store.noteGap(g, 0, "the node had no archive"); err != nil {
+	if err := c.store.noteGap(g, 0, 0, "the node had no archive"); err != nil {
 		return 0, err
 	}
 	c.note(history.Batch{Seal: model.Seal{Epoch: saved, Time: g.Time()}})

@@ -68,9 +68,22 @@ func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.F
 	for _, c := range s.shelf.all() {
 		if c.Lane == span.Lane && span.From <= max(c.Time, c.askedAt.Load()) && c.Time <= span.Through {
 			found.Claims = append(found.Claims, c.FileClaim)
+			c.named.Store(true)
 		}
 	}
+	s.lastSpan.Store(&askedSpan{span.From, time.Now()})
 	return found, nil
+}
+
+type askedSpan struct {
+	from int64
+	at   time.Time
+}
+
+// awaitsReceipt reports whether a claim stays for its segment, whose receipt alone would make a restore miss it. That gives way to archivers which stand still.
+func (s *Store) awaitsReceipt(c *claim) bool {
+	last := s.lastSpan.Load()
+	return last != nil && !c.named.Load() && c.Time >= last.from && time.Since(last.at) < claimLag
 }
 
 // archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged.
@@ -165,7 +178,7 @@ func (s *Store) release(ctx context.Context) error {
 			_, lost := s.lost.Load(keyOf(c.FileClaim, file))
 			return lost
 		}
-		if !s.isOld(c.FileClaim, keep) || keep > 0 && (time.Now().Before(c.keptUntil) || time.Now().Before(c.awaitedUntil)) || slices.ContainsFunc(c.Files, isLost) {
+		if !s.isOld(c.FileClaim, keep) || s.awaitsReceipt(c) || keep > 0 && (time.Now().Before(c.keptUntil) || time.Now().Before(c.awaitedUntil)) || slices.ContainsFunc(c.Files, isLost) {
 			continue
 		}
 		if awaited[c.Job] = awaited[c.Job] || s.isAwaited(ctx, c.FileClaim, keep); awaited[c.Job] {

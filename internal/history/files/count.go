@@ -1,12 +1,15 @@
 package files
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 )
 
@@ -16,7 +19,8 @@ const (
 	maxListed = 12_000
 	// These are about what a shelf keeps in memory for a claim, a file in it, each mention of a piece, and each piece of a researcher's.
 	claimMemory, fileMemory, mentionMemory, pieceMemory = 400, 400, 64, 300
-	// One researcher's files may take a part in ownOf of a node's memory. Once all take a part in allOf, it is one in lightOf.
+	// One researcher's files may take a part in ownOf of a node's memory, and all a part in allOf. As that fills, each may take less,
+	// so that a few cannot fill it. A part in lightOf always fits.
 	ownOf, allOf, lightOf = 4, 3, 512
 	// A researcher may add filesPerSecond to a cluster with an archive, after the first maxListed.
 	filesPerSecond = 200
@@ -42,8 +46,9 @@ func (s *shelf) remember(who owner, bytes int64) {
 func (s *shelf) fitsIn(memory int64, researcher string, more int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	own := s.memory[ownerOf(researcher)] + more
-	return own <= memory/lightOf || own <= memory/ownOf && s.allMemory+more <= memory/allOf
+	had := s.memory[ownerOf(researcher)]
+	own, others := had+more, s.allMemory-had
+	return own <= memory/lightOf || own <= (memory/allOf-others)*allOf/ownOf
 }
 
 // crowds reports whether a researcher's files should leave the node as soon as the archive has them.
@@ -59,7 +64,7 @@ func (s *Store) admit(researcher string, bytes, memory int64) error {
 	case s.config.Archive != nil:
 		return refuse(connect.CodeUnavailable, "%s has as many files as a journal node's memory allows, until the archive has taken some", researcher)
 	}
-	return refuse(connect.CodeResourceExhausted, "%s has as many files as a journal node's memory allows; "+
+	return refuse(connect.CodeResourceExhausted, "%s has as many files as a journal node's memory allows beside others' files; "+
 		"save fewer and larger ones, or ask an operator for an archive or a higher node_memory_mib", researcher)
 }
 
@@ -75,6 +80,22 @@ func (s *Store) lineOf(researcher string) *arrival {
 	return line.(*arrival)
 }
 
+// tooFast has a client wait for as long as it takes, since the cluster is well.
 func tooFast(researcher string) error {
-	return refuse(connect.CodeUnavailable, "%s saves files faster than the cluster takes them, which with an archive is %d a second", researcher, filesPerSecond)
+	err := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%s saves files faster than the cluster takes them, which with an archive is %d a second", researcher, filesPerSecond))
+	err.Meta().Set(client.NoRoomHeader, "1")
+	err.Meta().Set(client.RetryHeader, "1000")
+	return err
+}
+
+// passOn returns a holder's refusal as this node's own.
+func passOn(refusal error) error {
+	holders, _ := errors.AsType[*connect.Error](refusal)
+	own := connect.NewError(holders.Code(), holders.Unwrap())
+	for _, name := range []string{client.NoRoomHeader, client.RetryHeader} {
+		if value := holders.Meta().Get(name); value != "" {
+			own.Meta().Set(name, value)
+		}
+	}
+	return own
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
@@ -54,6 +56,17 @@ func TestAllResearchersTogetherLeaveRoomForALightOne(t *testing.T) {
 	c.must(c.keepEmpty(bob, 0, 100))
 }
 
+func TestTwoResearchersWhoTakeAllTheyCanLeaveRoomForAThird(t *testing.T) {
+	c := newCluster(t, Config{Memory: 128 << 20})
+	c.place(1)
+	for _, job := range []Job{alice, bob} {
+		for round := 0; c.keepEmpty(job, round, 1000) == nil; {
+			round++
+		}
+	}
+	c.must(c.keepEmpty(Job{ID: 9, Owner: "eve"}, 0, 3000))
+}
+
 func TestWithAnArchiveTooManyFilesWaitAndLeaveEarly(t *testing.T) {
 	c := newCluster(t, Config{Memory: 4 << 20, Archive: new(archive.Archive)})
 	c.place(1)
@@ -70,8 +83,10 @@ func TestOnlyWhatOutrunsTheArchiveWaits(t *testing.T) {
 	c := newCluster(t, Config{Archive: new(archive.Archive)})
 	c.place(1)
 	c.must(c.keepEmpty(alice, 0, maxListed))
-	if err := c.keepEmpty(alice, 1, maxListed); connect.CodeOf(err) != connect.CodeUnavailable {
+	if err := c.keepEmpty(alice, 1, maxListed); connect.CodeOf(err) != connect.CodeResourceExhausted {
 		t.Errorf("ahead of the pace: %v", err)
+	} else if refusal, _ := errors.AsType[*connect.Error](err); refusal.Meta().Get(client.NoRoomHeader) == "" {
+		t.Errorf("no client would wait after %v", err)
 	}
 	c.must(c.keepEmpty(alice, 0, maxListed))
 	c.must(c.keepEmpty(alice, 2, 20))

@@ -62,6 +62,8 @@ type claim struct {
 	keptUntil, awaitedUntil time.Time
 	// overstays says that it has stayed beyond its time, for its job's sake.
 	overstays atomic.Bool
+	// named says that it has been listed for a segment's receipt.
+	named atomic.Bool
 	// askedAt is the time of its latest retry, which may be the first that was acknowledged.
 	askedAt atomic.Int64
 	// seenAt has, for each other node, the run in which it had the claim whole. It needs the spreader's lock.

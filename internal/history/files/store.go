@@ -62,6 +62,8 @@ type Store struct {
 	// failedAt has the time at which each node last failed to answer, and lost has the key of each file that nothing holds whole.
 	failedAt, lost sync.Map
 	horizon        atomic.Pointer[historypb.Horizon]
+	// lastSpan is the latest that an archiver has asked about.
+	lastSpan atomic.Pointer[askedSpan]
 	// pinned is the claim that was last pinned, since its files are archived one by one.
 	pinned atomic.Pointer[pin]
 }

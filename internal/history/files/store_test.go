@@ -234,6 +234,24 @@ func TestTheArchiveHasASegmentsFilesAndIsMendedBeforeNodesLetThemGo(t *testing.T
 	expectCode(t, err, connect.CodeNotFound, "has no file")
 }
 
+func TestAFileThatMayLeaveAtOnceIsNamedByItsSegment(t *testing.T) {
+	objects, release := store.NewMemory()
+	defer release()
+	kept, err := archive.Open(objects.Location())
+	c := newCluster(t, Config{Archive: kept, KeepLocal: time.Nanosecond})
+	c.must(err)
+	began := &historypb.Position{Time: time.Now().UnixNano()}
+	c.must(c.nodes[0].secure(t.Context(), &historypb.Summary{Lane: 1, End: began}))
+	c.must(c.nodes[0].save(alice, small))
+	for _, n := range c.nodes {
+		c.must(n.release(t.Context()))
+	}
+	named, err := c.nodes[0].Secure(t.Context(), &historypb.Summary{Lane: 1, Start: began, End: &historypb.Position{Time: time.Now().UnixNano()}})
+	if c.must(err); len(named) != 1 {
+		t.Errorf("the receipt would name %q", named)
+	}
+}
+
 func TestAFileThatMovesToTheArchiveDuringASearchIsFound(t *testing.T) {
 	c, _ := newArchivingCluster(t)
 	inArchive := archive.ErrMissing

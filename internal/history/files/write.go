@@ -52,7 +52,7 @@ func atHolders[T any](ctx context.Context, s *Store, lane uint32, do func(contex
 			case o.err == nil:
 				answers = append(answers, o.answer)
 			case (code == connect.CodeResourceExhausted || code == connect.CodeInvalidArgument) && (o.node == s.config.Self || connect.IsWireError(o.err)):
-				refusal, refusals = connect.NewError(code, errors.Unwrap(o.err)), refusals+1
+				refusal, refusals = passOn(o.err), refusals+1
 			default:
 				failure = fmt.Errorf("%s: %w", o.node, o.err)
 			}

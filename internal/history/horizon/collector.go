@@ -43,6 +43,10 @@ type Collector struct {
 	// Known returns the latest record that the node has read, or nil. Look first reads the archive's, if the node has yet to.
 	Known func() *historypb.Horizon
 	Look  func(ctx context.Context)
+	// Read is Look for a caller that cannot do without the record.
+	Read func(ctx context.Context) error
+	// Lenders returns the jobs whose history some live job of a catalog's needs.
+	Lenders func(ctx context.Context, catalog Ask) (map[uint64]bool, error)
 }
 
 // Collect returns once the archive holds nothing that had expired by a state of the journal's horizon.
@@ -210,6 +214,8 @@ func (c *Collector) Preview(ctx context.Context, from, to uint64, present model.
 	}
 	return preview, known.search(ctx, func(job *reprisev1.Job) bool {
 		if grid.Expired(job, to) && !grid.Expired(job, from) {
+			// It expires, though a live script or a stalled archive may put its deletion off.
+			preview.KeptJobs = slices.DeleteFunc(preview.KeptJobs, func(id uint64) bool { return id == job.Id })
 			if preview.MoreExpiring = len(preview.ExpiringJobs) == mostExpiring; !preview.MoreExpiring {
 				preview.ExpiringJobs = append(preview.ExpiringJobs, job.Id)
 			}

@@ -9,10 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
 
 func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
@@ -36,6 +40,13 @@ func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
 		}
 		c.must(os.Rename(away, name))
 	}
+	// The twins stand in for a first segment's object, and for all of another's.
+	for lane, lost := range []int{1, 2} {
+		names, _ := filepath.Glob(filepath.Join(c.ArchivePrefix(), fmt.Sprint("lane-", lane), "0*"))
+		for _, name := range names[:lost] {
+			c.must(os.Remove(name))
+		}
+	}
 	for range 2 {
 		from := c.ArchiveLocation()
 		c = newCluster(t)
@@ -56,6 +67,71 @@ func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
 	c.awaitNone("inherited/*/lane-*/*", "inherited/*/inherited/*/lane-*/*")
 	wantRunning(c)
 	c.wantFile(script, hashes[0], "data")
+}
+
+func TestARestoredRetentionLeavesTimeToEndIt(t *testing.T) {
+	t.Parallel()
+	old, c := newCluster(t), newCluster(t)
+	old.Start(old.Nodes()...)
+	_, err := client.Call(t.Context(), old.Client, client.API.SetRetention, &reprisev1.SetRetentionRequest{Retention: durationpb.New(8 * time.Hour)})
+	old.must(err)
+	job := old.Wait(old.tick(1, 1))
+	wantWhole := old.remember(job.Id)
+	old.archived()
+	old.Stop(old.Nodes()...)
+	_, err = c.restoreFrom(old.ArchiveLocation(), false)
+	c.must(err)
+	later := time.Now().Add(9 * time.Hour)
+	c.Skew = func() time.Duration { return 9 * time.Hour }
+	c.Start(c.Nodes()...)
+	c.jumpTo(later)
+	time.Sleep(3 * time.Second)
+	wantWhole(c)
+	c.must(os.Chtimes(filepath.Join(c.ArchivePrefix(), "origin"), time.Time{}, time.Now().Add(-time.Hour)))
+	c.awaitCollected(job.EndEpoch)
+}
+
+func TestFoldersFromLongBeforeTheHorizonGoOnFromTheArchive(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	wantRunning, putBack := w.remember(w.tick(1, 1e9).Id), w.copyFolders()
+	w.secure()
+	w.move(false)
+	putBack()
+	w.startAcceptingLoss(false)
+	wantRunning(w.cluster)
+}
+
+func TestNoFailedReadMakesAnAncestorAHistoryOfItsOwn(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	w.secure()
+	w.Stop(w.Nodes()...)
+	w.startAcceptingLoss(false)
+	w.secure()
+	w.Stop(w.Nodes()...)
+	for failing, calls := 1, 1; failing <= calls; failing++ {
+		kept, err := archive.OpenLineage(w.ArchiveLocation(), w.lineageInFolders())
+		w.must(err)
+		_, err = kept.Origin(t.Context())
+		w.must(err)
+		calls = 0
+		w.objects.SetFault(func(string, bool) (bool, error) {
+			if calls++; calls == failing {
+				return false, store.ErrAbsent
+			}
+			return false, nil
+		})
+		if continued, err := kept.Continued(t.Context()); err == nil && len(continued) != 1 {
+			t.Fatalf("with a fault at call %d, it continues %q", failing, continued)
+		}
+		w.objects.SetFault(nil)
+		w.must(kept.Close())
+	}
 }
 
 func TestALossThatARestoreHasAcceptedIsNotMissedAgain(t *testing.T) {

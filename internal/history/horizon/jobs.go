@@ -22,6 +22,9 @@ import (
 // Catalog answers as of an epoch or later.
 type Catalog func(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error)
 
+// Ask puts a question to a catalog or a grid.
+type Ask func(*journalpb.Query) (*journalpb.Answer, error)
+
 // census asks a catalog, and remembers how far its answers have reached.
 type census struct {
 	catalog Catalog
@@ -34,8 +37,8 @@ func (c *census) ask(ctx context.Context, query *journalpb.Query) (*journalpb.An
 	return answer, err
 }
 
-// eachJob visits the jobs that a request lists, newest first, until visit returns false.
-func eachJob(ask func(*journalpb.Query) (*journalpb.Answer, error), request *reprisev1.ListJobsRequest, visit func(*reprisev1.Job) bool) error {
+// EachJob visits the jobs that a request lists, newest first, until visit returns false.
+func EachJob(ask Ask, request *reprisev1.ListJobsRequest, visit func(*reprisev1.Job) bool) error {
 	for {
 		answer, err := ask(&journalpb.Query{Kind: &journalpb.Query_Jobs{Jobs: request}})
 		if err != nil {
@@ -54,7 +57,7 @@ func eachJob(ask func(*journalpb.Query) (*journalpb.Answer, error), request *rep
 }
 
 func (c *census) search(ctx context.Context, visit func(*reprisev1.Job) bool, where ...string) error {
-	return eachJob(func(query *journalpb.Query) (*journalpb.Answer, error) { return c.ask(ctx, query) }, &reprisev1.ListJobsRequest{Where: where, Limit: 1000}, visit)
+	return EachJob(func(query *journalpb.Query) (*journalpb.Answer, error) { return c.ask(ctx, query) }, &reprisev1.ListJobsRequest{Where: where, Limit: 1000}, visit)
 }
 
 // keptJobs lists those of the record that follows base at a checkpoint, when the journal's horizon is at that epoch or a later one.
@@ -72,7 +75,7 @@ func (c *Collector) keptJobs(ctx context.Context, known *census, base *historypb
 	} else if err := known.search(ctx, add, "hold = true"); err != nil {
 		return nil, err
 	}
-	lenders, err := Lenders(func(query *journalpb.Query) (*journalpb.Answer, error) { return known.ask(ctx, query) })
+	lenders, err := c.Lenders(ctx, func(query *journalpb.Query) (*journalpb.Answer, error) { return known.ask(ctx, query) })
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +135,7 @@ func (c *Collector) eachLiveJob(ctx context.Context, epoch model.Epoch, visit fu
 	if err != nil {
 		return err
 	}
-	return eachJob(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.Query(query), nil }, &reprisev1.ListJobsRequest{LiveOnly: true}, visit)
+	return EachJob(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.Query(query), nil }, &reprisev1.ListJobsRequest{LiveOnly: true}, visit)
 }
 
 // moment writes a time for a search, with a margin for its rounding.

@@ -40,9 +40,14 @@ func (c cluster) archivedIn(lineage string) model.Epoch {
 	c.must(err)
 	_, err = operator.Checkpoint(c.Context(), c.Client) // It closes the segments.
 	c.must(err)
+	said := ""
 	historytest.Eventually(c.T, "the archive", func() bool {
 		time.Sleep(50 * time.Millisecond)
 		kept, at, err := archive.OpenAt(c.Context(), c.ArchiveLocation(), originOf(lineage))
+		if err != nil && err.Error() != said {
+			said = err.Error()
+			c.Log(said)
+		}
 		return err == nil && kept.Close() == nil && at.Epoch >= uint64(epoch)
 	})
 	return epoch

@@ -3,9 +3,9 @@ package horizon_test
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,11 +13,8 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
-	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -34,6 +31,9 @@ func TestAnExpiredScriptIsKeptWhileALiveOneContinuesIt(t *testing.T) {
 	c.must(err)
 	continuation, err := c.Client.Submit(t.Context(), request)
 	c.must(err)
+	if preview := c.move(true); !slices.Equal(preview.ExpiringJobs, []uint64{old.Id}) || !slices.Equal(preview.KeptJobs, []uint64{continuation.Id}) {
+		t.Errorf("the dry run says %v", preview)
+	}
 	c.moveTo(horizon)
 	c.wantFile(old, hashes[0], "data")
 	if now := len(c.Logs(&reprisev1.LogsRequest{Job: old.Id})); now != blocks || now == 0 {
@@ -46,28 +46,6 @@ func TestAnExpiredScriptIsKeptWhileALiveOneContinuesIt(t *testing.T) {
 	c.wantExpired(old.Id)
 	c.move(false)
 	c.awaitNone(pieceNamed("data"), "extracts/*")
-}
-
-func TestOnlyAScriptWhoseOwnerMayReadAJobKeepsIt(t *testing.T) {
-	jobs := map[uint64]*reprisev1.Job{}
-	for id, readers := range map[uint64][]string{1: nil, 2: {"bob"}, 3: {grid.ProjectPrefix + "chem"}, 4: {"bob"}} {
-		request, err := record.Submission(record.Manifest{Format: record.Version, Main: "main.py", Continues: id}, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		request.Spec.Project = "chem"
-		jobs[id], jobs[10+id] = &reprisev1.Job{Id: id, Owner: "alice", Spec: &reprisev1.JobSpec{ReadableBy: readers}}, &reprisev1.Job{Id: 10 + id, Owner: "bob", Spec: request.Spec}
-	}
-	jobs[14].Spec.ArgsJson = `{"script":{"continues":4}}`
-	lenders, err := horizon.Lenders(func(query *journalpb.Query) (*journalpb.Answer, error) {
-		if query.GetJobs() != nil {
-			return &journalpb.Answer{Jobs: []*reprisev1.Job{jobs[14], jobs[13], jobs[12], jobs[11]}[:4*(1-min(query.GetJobs().Before, 1))]}, nil
-		}
-		return &journalpb.Answer{Jobs: []*reprisev1.Job{jobs[query.GetJob()]}}, nil
-	})
-	if err != nil || !maps.Equal(lenders, map[uint64]bool{2: true, 3: true}) {
-		t.Errorf("got %v, %v", lenders, err)
-	}
 }
 
 func TestARewindBringsBackNoJobWithoutItsHistory(t *testing.T) {

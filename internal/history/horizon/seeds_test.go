@@ -15,7 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/archive"
@@ -27,7 +30,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed")
 	seeds     = flag.Int("seeds", 2, "how many seeds to run")
-	episodes  = flag.Int("episodes", 4, "how many episodes each seed has")
+	episodes  = flag.Int("episodes", 5, "how many episodes each seed has")
 )
 
 // A seed takes a whole cluster through moves of the horizon, faults of its archive, recoveries and restores. It draws the steps, and not their timing.
@@ -42,7 +45,7 @@ func TestEachReadGivesItsOldAnswerOrAnAllowedExcuse(t *testing.T) {
 			w.found(t)
 			w.Start(w.Nodes()...)
 			w.work()
-			deck := []func(){w.age, w.spoilCatalog, w.spoilAndAwait, w.wipeOne, w.recover, w.restore, w.putBack, w.fill}
+			deck := []func(){w.age, w.spoilCatalog, w.spoilAndAwait, w.wipeOne, w.recover, w.restore, w.putBack, w.fill, w.recoverAgain, w.rewindUnderRetention}
 			for i, at := 0, rand.New(rand.NewPCG(seed/2, 1)).Perm(len(deck)); i < *episodes; i++ {
 				w.amend()
 				w.moveInWeather()
@@ -145,16 +148,23 @@ func (w *world) moveInWeatherTo(to model.Epoch) {
 
 // age makes the grid forget the jobs that have ended, so that the catalog alone has them.
 func (w *world) age() {
-	w.Log("a quarter of an hour passes")
-	now := time.Now().Add(time.Duration(w.skew.Add(int64(15 * time.Minute))))
-	historytest.Eventually(w.T, "the jump", func() bool {
-		w.must(operator.Cluster{API: w.Client}.AcceptClocks(w.Context(), now))
-		return w.Wait(w.tick(1, 0)).SubmittedAt.AsTime().After(now)
-	})
+	w.jump()
 	w.secure()
 	for _, id := range slices.Sorted(maps.Keys(w.jobs)) {
 		w.tag(id)
 	}
+}
+
+func (w *world) jump() {
+	w.Log("a quarter of an hour passes")
+	w.jumpTo(time.Now().Add(time.Duration(w.skew.Add(int64(15 * time.Minute)))))
+}
+
+func (c cluster) jumpTo(now time.Time) {
+	historytest.Eventually(c.T, "the jump", func() bool {
+		c.must(operator.Cluster{API: c.Client}.AcceptClocks(c.Context(), now))
+		return c.Wait(c.tick(1, 0)).SubmittedAt.AsTime().After(now)
+	})
 }
 
 func (w *world) spoil(key string) {
@@ -236,6 +246,11 @@ func (w *world) wipeOne() {
 	w.awaitWhole()
 }
 
+func (w *world) lineageInFolders() string {
+	labels, _ := filepath.Glob(filepath.Join(w.DataDir(w.Nodes()[0]), "lineage-*"))
+	return strings.TrimPrefix(filepath.Base(labels[0]), "lineage-")
+}
+
 func (w *world) startAcceptingLoss(rewind bool) {
 	w.AcceptLoss, w.Rewind, w.Lineage = true, rewind, w.lineage
 	w.Start(w.nodes(model.Journal)...)
@@ -243,8 +258,7 @@ func (w *world) startAcceptingLoss(rewind bool) {
 	w.Start(w.nodes(model.Worker)...)
 	w.Wait(w.tick(1, 0))
 	if rewind || w.lineage != "" {
-		labels, _ := filepath.Glob(filepath.Join(w.DataDir(w.Nodes()[0]), "lineage-*"))
-		w.lineage = strings.TrimPrefix(filepath.Base(labels[0]), "lineage-")
+		w.lineage = w.lineageInFolders()
 	}
 	// Only a restart without the flag makes the nodes healthy.
 	w.Stop(w.nodes(model.Journal)...)
@@ -302,16 +316,111 @@ func (w *world) restoreAsItIs() {
 	w.Start(w.Nodes()...)
 }
 
-// putBack starts old copies of the folders without flags, and then goes on from the archive's end, or rewinds.
-func (w *world) putBack() {
-	rewind, copies := w.IntN(2) == 0, w.TempDir()
-	w.Log("old folders; rewind:", rewind)
+// copyFolders returns what stops the cluster, and puts the copies in place.
+func (w *world) copyFolders() (putBack func()) {
+	putBack = w.stopAndCopy()
+	w.Start(w.Nodes()...)
+	return putBack
+}
+
+func (w *world) stopAndCopy() (putBack func()) {
+	copies := w.TempDir()
 	w.secure()
 	w.Stop(w.Nodes()...)
 	for _, id := range w.nodes(model.Journal) {
 		w.must(os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(w.DataDir(id))))
 	}
+	return func() {
+		w.wipe(w.Nodes()...)
+		for _, id := range w.nodes(model.Journal) {
+			w.must(os.Rename(filepath.Join(copies, id.String()), w.DataDir(id)))
+		}
+	}
+}
+
+// letGo returns a checkpoint that every log has left to the archive. Folders that begin before the horizon would be refused a rewind.
+func (w *world) letGo() model.Epoch {
+	w.Stop(w.Nodes()...)
+	w.KeepLocal.Duration = time.Millisecond
 	w.Start(w.Nodes()...)
+	replicas := func() (all []*reprisev1.LocalReplica) {
+		status, err := client.Call(w.Context(), w.Client, client.API.GetCluster, &reprisev1.GetClusterRequest{WithNodes: true})
+		w.must(err)
+		for _, node := range status.Nodes {
+			all = append(all, node.Replicas...)
+		}
+		return all
+	}
+	epoch, passed, left := w.secure(), map[uint32]uint64{}, map[uint32]bool{}
+	historytest.Eventually(w.T, "the logs to let go", func() bool {
+		for _, r := range replicas() {
+			if index, seen := passed[r.Lane]; seen && r.FirstIndex > index {
+				left[r.Lane] = true
+			} else if !seen && r.Epoch > uint64(epoch) {
+				passed[r.Lane] = r.AppliedIndex
+			}
+		}
+		w.secure()
+		return len(left) == len(w.Topology().Lanes)
+	})
+	return epoch
+}
+
+// recoverAgain goes back to the folders from before a recovery, whose lineage has since deleted from theirs.
+func (w *world) recoverAgain() {
+	to, rewind, putBack := w.letGo(), w.IntN(2) == 0, w.stopAndCopy()
+	checkpoints, lineage := w.checkpoints, w.lineageInFolders()
+	w.wipe(w.nodes(model.Journal)[1:]...)
+	w.startAcceptingLoss(false)
+	w.secure()
+	w.moveInWeatherTo(to)
+	w.Log("a second recovery from the same lineage; rewind:", rewind)
+	putBack()
+	w.checkpoints, w.lineage = checkpoints, lineage
+	w.startAcceptingLoss(rewind)
+	w.awaitCollected(uint64(to))
+}
+
+// rewindUnderRetention gives up a move with a hold behind it. The retention is then due before any node has read the archive's record.
+func (w *world) rewindUnderRetention() {
+	keep := func(period *durationpb.Duration) {
+		_, err := client.Call(w.Context(), w.Client, client.API.SetRetention, &reprisev1.SetRetentionRequest{Retention: period})
+		w.must(err)
+	}
+	w.Log("a rewind under a retention")
+	keep(durationpb.New(10 * time.Minute))
+	job := w.Wait(w.tick(1, 1))
+	to, putBack := w.letGo(), w.copyFolders()
+	_, err := w.Client.Hold(w.Context(), job.Id)
+	w.must(err)
+	w.learn(job).held = true
+	w.moveInWeatherTo(to)
+	putBack()
+	w.objects.SetFault(func(key string, _ bool) (bool, error) {
+		if strings.Contains(key, "horizon/") {
+			return false, store.ErrHung
+		}
+		return false, nil
+	})
+	w.startAcceptingLoss(true)
+	w.jump()
+	_, err = operator.Checkpoint(w.Context(), w.Client)
+	w.must(err)
+	w.jump()
+	time.Sleep(3 * time.Second)
+	w.objects.SetFault(nil)
+	w.awaitCollected(uint64(to) + 1)
+	keep(nil)
+	w.awaitCollected(0)
+	now, err := w.Client.Horizon(w.Context())
+	w.must(err)
+	w.horizon = now.Epoch
+}
+
+// putBack starts old copies of the folders without flags, and then goes on from the archive's end, or rewinds.
+func (w *world) putBack() {
+	rewind, putBack := w.IntN(2) == 0, w.copyFolders()
+	w.Log("old folders; rewind:", rewind)
 	checkpoints, given := w.checkpoints, w.Wait(w.tick(1, 0))
 	if w.secure(); rewind {
 		w.checkpoints = checkpoints
@@ -320,10 +429,7 @@ func (w *world) putBack() {
 		w.moveInWeather()
 		w.secure()
 	}
-	w.wipe(w.Nodes()...)
-	for _, id := range w.nodes(model.Journal) {
-		w.must(os.Rename(filepath.Join(copies, id.String()), w.DataDir(id)))
-	}
+	putBack()
 	w.Start(w.Nodes()...)
 	ctx, cancel := context.WithTimeout(w.Context(), 3*time.Second)
 	defer cancel()

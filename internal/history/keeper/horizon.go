@@ -78,6 +78,13 @@ func (k *Keeper) FollowHorizon(ctx context.Context) error {
 	return err
 }
 
+func (k *Keeper) readOnce(ctx context.Context) error {
+	if k.horizon.read.Load() {
+		return nil
+	}
+	return k.FollowHorizon(ctx)
+}
+
 // lookOnce is for a request that comes just after the node's start, when a new lineage may not be in the archive yet.
 // If the archive is down, only the first requests wait for it.
 func (k *Keeper) lookOnce(ctx context.Context) {
@@ -138,7 +145,7 @@ func (k *Keeper) Collector(checkpoint func(context.Context) error) *horizon.Coll
 		return nil
 	}
 	return &horizon.Collector{
-		Archive: k.archive, Source: k.source, Catalog: k.wholeCatalog, Known: k.Horizon, Look: k.lookOnce,
+		Archive: k.archive, Source: k.source, Catalog: k.wholeCatalog, Known: k.Horizon, Look: k.lookOnce, Read: k.readOnce,
 		Archived: func(ctx context.Context, through model.Epoch) error { return k.awaitArchived(ctx, through, checkpoint) },
 		SecureCatalog: func(ctx context.Context, through model.Epoch, base *historypb.Horizon) (*historypb.TableCopy, error) {
 			r, err := k.wholeControl()
@@ -193,10 +200,12 @@ func (k *Keeper) unfitToCollect(control *replica) error {
 
 // catalogProblem passes over what a partial restore has given up, since nothing could mend that.
 func (k *Keeper) catalogProblem(r *replica) error {
-	if r.catalog == nil || k.archive != nil && k.archive.AcceptedLoss() {
+	if r.catalog == nil {
 		return nil
+	} else if k.archive == nil {
+		return r.catalog.Problem(0)
 	}
-	return r.catalog.Problem()
+	return r.catalog.Problem(k.archive.AcceptedLoss())
 }
 
 func (k *Keeper) wholeCatalog(ctx context.Context, query *journalpb.Query, atLeast model.Epoch) (*journalpb.Answer, error) {

@@ -12,12 +12,23 @@ import (
 
 var errBehindHorizon = errors.New("the folders go on from history that has been deleted from the archive; use later folders, or go on from the archive's end without --rewind")
 
+var errSwept = errors.New("the folders go on from history that a later lineage has deleted from the archive; use later folders, or empty ones to go on from the archive's end")
+
+var errNoCatalog = errors.New("the archive holds more of this lineage than the folders, and only a later lineage has its catalog of expired jobs; name that one with --lineage, or add --rewind")
+
+// isSwept gives a lineage the horizon of its heirs, and reports whether that has passed its end. Whatever needs the archive reports other errors.
+func (r *Recovery) isSwept(ctx context.Context, lineage string) bool {
+	return r.Archive != "" && errors.Is(archive.TakeHeirsHorizon(ctx, r.Archive, inArchive(lineage)), archive.ErrSwept)
+}
+
 // clearHorizon sees to it that no lane's cut lies among expired segments, since the new lineage could never be archived.
 // Logs that continue the archive inherit more of it instead, and others are refused.
-func (r *Recovery) clearHorizon(ctx context.Context, lineage string, cuts []*historypb.Position, ends []*historypb.ReachResponse, continues bool) error {
+func (r *Recovery) clearHorizon(ctx context.Context, lineage string, b backup, cuts []*historypb.Position, ends []*historypb.ReachResponse, continues bool) error {
 	inherits := slices.ContainsFunc(cuts, func(cut *historypb.Position) bool { return cut.GetIndex() > 0 })
 	if r.Archive == "" || !continues && !inherits {
 		return nil
+	} else if b.swept {
+		return refusal{errSwept}
 	}
 	kept, err := archive.OpenLineage(r.Archive, inArchive(lineage))
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 )
@@ -30,6 +31,8 @@ type backup struct {
 	topology *journalpb.Topology
 	// needs has the entry that each lane must keep, so as to give up nothing through the cut.
 	needs []uint64
+	// swept says that a later lineage has deleted it all.
+	swept bool
 }
 
 func (r *Recovery) readBackup(ctx context.Context, lineage string) (b backup, _ error) {
@@ -62,7 +65,10 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		return nil, refusal{s.doubt}
 	}
 	// The archive may have grown until the last node stopped.
-	b, err := r.readBackup(ctx, s.lineage)
+	b, err := backup{swept: r.isSwept(ctx, s.lineage)}, error(nil)
+	if !b.swept {
+		b, err = r.readBackup(ctx, s.lineage)
+	}
 	refusals, unread := r.readRefusals(ctx)
 	if err = cmp.Or(err, unread); err != nil {
 		return nil, refusal{fmt.Errorf("the logs cannot be compared with the archive: %w. To accept a loss without the archive, remove its setting for this start", err)}
@@ -127,7 +133,7 @@ func (r *Recovery) planCuts(ctx context.Context, s survey, b backup) (*historypb
 		config.AfterEpoch = min(config.AfterEpoch, control.Epoch)
 	}
 	continues := b.at != nil && r.holdsArchived(ctx, s, b)
-	if err := r.clearHorizon(ctx, s.lineage, cuts, ends, continues); err != nil {
+	if err := r.clearHorizon(ctx, s.lineage, b, cuts, ends, continues); err != nil {
 		return nil, err
 	}
 	plan.Origin = archive.Descend(&journalpb.ClusterName{Lineage: s.lineage}, s.origin(), cuts)
@@ -236,6 +242,11 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 		return err
 	}
 	defer from.Close()
+	if lacks, err := from.Archive().LacksCatalog(ctx); err != nil {
+		return err
+	} else if lacks {
+		return refusal{errNoCatalog}
+	}
 	if err := from.Archive().CheckEnds(ctx); errors.Is(err, archive.ErrPartial) {
 		return refusal{fmt.Errorf("%w, or use `reprise restore --partial`", err)}
 	} else if err != nil {
@@ -264,7 +275,9 @@ func (r *Recovery) checkContinues(ctx context.Context, s survey, b backup) error
 	}
 	defer kept.Close()
 	seal, _, err := kept.SealOf(ctx, b.at, model.ControlLane, end.First)
-	if err == nil && seal.Epoch != 0 && int64(seal.Time) != end.Times[0] {
+	if errors.Is(err, history.ErrExpired) {
+		return nil // The logs end before the horizon, so nothing of theirs could be kept.
+	} else if err == nil && seal.Epoch != 0 && int64(seal.Time) != end.Times[0] {
 		err = refusal{fmt.Errorf("archive %s holds another history than %s; if that is the one to keep, move the nodes' folders aside and start them with empty ones, and otherwise add --rewind", kept.Location(), model.NodeID(best.Node))}
 	}
 	return err

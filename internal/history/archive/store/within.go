@@ -20,7 +20,7 @@ func Within(location, prefix string) string {
 	return u.String()
 }
 
-// part is the objects of a Memory that lie under a prefix. They are only read and deleted.
+// part is the objects of a Memory that lie under a prefix.
 type part struct {
 	*Memory
 	prefix string
@@ -61,4 +61,12 @@ func (p part) Walk(ctx context.Context, prefix, from string, visit Visit) error 
 
 func (p part) Delete(ctx context.Context, key string) error {
 	return p.Memory.Delete(ctx, p.prefix+key)
+}
+
+func (p part) Write(ctx context.Context, key string, fill func(io.Writer) error) error {
+	return p.Memory.Write(ctx, p.prefix+key, fill)
+}
+
+func (p part) Create(ctx context.Context, key string, data []byte) error {
+	return p.Memory.Create(ctx, p.prefix+key, data)
 }

@@ -25,8 +25,25 @@ func Continue(ctx context.Context, api *client.Client, r *record.Record, o Rerun
 	if b.Manifest.ComparesNeeds = r.Manifest.ComparesNeeds; b.Manifest.Format < 3 && (o.Program != "" || !slices.Equal(b.Manifest.Args, r.Manifest.Args)) {
 		b.Manifest.ComparesNeeds = true
 	}
-	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: cmp.Or(r.Job.AskedProject, r.Job.Spec.Project), Seed: record.SeedOf(r.Job), Tags: r.Job.Spec.Tags})
+	project, err := projectAfter(ctx, api, r.Job)
+	if err != nil {
+		return nil, nil, err
+	}
+	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: project, Seed: record.SeedOf(r.Job), Tags: r.Job.Spec.Tags})
 	return job, b, err
+}
+
+// projectAfter returns a job's project if the job is the caller's, or they may use its quota. Otherwise the grid chooses.
+func projectAfter(ctx context.Context, api *client.Client, job *reprisev1.Job) (string, error) {
+	project := cmp.Or(job.AskedProject, job.Spec.Project)
+	if caller, err := client.Call(ctx, api, client.API.WhoAmI, &reprisev1.WhoAmIRequest{}); err != nil || caller.User == job.Owner {
+		return project, err
+	}
+	usable, err := client.Call(ctx, api, client.API.ListUsage, &reprisev1.ListUsageRequest{})
+	if slices.ContainsFunc(usable.GetUsage(), func(u *reprisev1.Usage) bool { return u.Quota.GetProject() == project }) {
+		return project, nil
+	}
+	return "", err
 }
 
 // bundle returns the recorded files, with the new program and its modules in place of those that have their names.

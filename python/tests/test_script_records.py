@@ -256,3 +256,13 @@ def test_an_earlier_formats_generator_has_the_hash_that_it_had(scripts):
         print(vars(Noise(4)), vars(Noise()))
     """)
     assert run.lines == ["{'gauss_next': None} {'gauss_next': None}"]
+
+
+def test_a_reader_outside_a_jobs_project_can_continue_it(cli, tmp_path):
+    (tmp_path / "plain.py").write_text("print(1)")
+    cli("quota", "set", "inside", "1h", "--members=insider")
+    job = last_json(cli("run", "plain.py", "--as=insider", "--readable-by=outsider", "--json"))["job"]
+    cli("token", "create", "outsider", "--out=outsider.json")
+    continued = cli("rerun", job, "--continue", "--no-sandbox", "--json", REPRISE_CONFIG="outsider.json")
+    cli("quota", "remove", "inside")
+    assert last_json(continued)["state"] == "succeeded"

@@ -1706,8 +1706,10 @@ type ClockSample struct {
 	// The same for all nodes that read one clock, or 0 if the sender does not say.
 	ClockId uint64 `protobuf:"fixed64,4,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	// Between control replicas: a question, which is the sender's time since its start; and the question that this answers.
-	Asks          int64 `protobuf:"varint,5,opt,name=asks,proto3" json:"asks,omitempty"`
-	Answers       int64 `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
+	Asks    int64 `protobuf:"varint,5,opt,name=asks,proto3" json:"asks,omitempty"`
+	Answers int64 `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
+	// How much longer a start waits for clocks that are behind to be set, in nanoseconds.
+	SettingFor    int64 `protobuf:"varint,7,opt,name=setting_for,json=settingFor,proto3" json:"setting_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1780,6 +1782,13 @@ func (x *ClockSample) GetAsks() int64 {
 func (x *ClockSample) GetAnswers() int64 {
 	if x != nil {
 		return x.Answers
+	}
+	return 0
+}
+
+func (x *ClockSample) GetSettingFor() int64 {
+	if x != nil {
+		return x.SettingFor
 	}
 	return 0
 }
@@ -1934,14 +1943,16 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x12\x14\n" +
 	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
 	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\x12\x14\n" +
-	"\x05epoch\x182 \x01(\x04R\x05epoch\"\x9c\x01\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\"\xbd\x01\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +
 	"\adoubted\x18\x03 \x01(\bR\adoubted\x12\x19\n" +
 	"\bclock_id\x18\x04 \x01(\x06R\aclockId\x12\x12\n" +
 	"\x04asks\x18\x05 \x01(\x03R\x04asks\x12\x18\n" +
-	"\aanswers\x18\x06 \x01(\x03R\aanswersB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\aanswers\x18\x06 \x01(\x03R\aanswers\x12\x1f\n" +
+	"\vsetting_for\x18\a \x01(\x03R\n" +
+	"settingForB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_lane_proto_rawDescOnce sync.Once

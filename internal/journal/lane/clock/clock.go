@@ -44,6 +44,8 @@ type logicalClock struct {
 	known bool
 	// doubted says that it went on from a stop, and that a majority of the clocks has not met it since.
 	doubted bool
+	// settingUntil is the uptime at which the start's settingWait ends, whoever leads by then.
+	settingUntil time.Duration
 	// offset is logical time less this node's uptime. It was last changed at that uptime.
 	offset model.Time
 	at     time.Duration
@@ -99,8 +101,6 @@ type helm struct {
 	// steered says that it has set the time, and behind that it has been waiting to jump since that uptime.
 	steered, behind bool
 	behindSince     time.Duration
-	// steeredSince is the uptime at which it first set the time.
-	steeredSince time.Duration
 	// tiedSince is the uptime at which a start first found the clocks to disagree, or 0.
 	tiedSince time.Duration
 }
@@ -132,12 +132,9 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 			h.set(last+model.Time(unsealedRun), uptime)
 		}
 		// The doubt ends below, unless the clocks are wrong, or one of a bare majority is ahead.
-		h.doubted = last != 0
+		h.doubted, h.settingUntil = last != 0, uptime+settingWait
 	default:
 		return 0, false
-	}
-	if !h.steered {
-		h.steeredSince = uptime
 	}
 	now := h.now(uptime)
 	gap := time.Duration(wall.nearest(now) - now)
@@ -152,7 +149,7 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	}
 	// Clocks that were disbelieved at a start are followed as soon as they are set right.
 	disbelieved := h.leeway >= briefStop && time.Duration(wall.nearest(now)-now) > h.leeway
-	if h.doubted && wall.known && time.Duration(now-wall.most) > handoverLeeway && uptime < h.steeredSince+settingWait {
+	if h.doubted && wall.known && time.Duration(now-wall.most) > handoverLeeway && uptime < h.settingUntil {
 		h.leeway = min(h.leeway, briefStop)
 	} else if wall.known {
 		if time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {

@@ -45,6 +45,7 @@ func (k *Keeper) tell() {
 func (k *Keeper) clockSample() *meshpb.ClockSample {
 	return &meshpb.ClockSample{
 		Now: int64(k.env.Now()), Logical: int64(k.logical.now(k.env.Uptime())), Doubted: k.logical.doubted, ClockId: k.id,
+		SettingFor: int64(max(k.logical.settingUntil-k.env.Uptime(), 0)),
 	}
 }
 
@@ -77,7 +78,7 @@ func (k *Keeper) Note(node model.NodeID, m *meshpb.ClockSample) {
 	prompt := m.Answers != 0 && k.roundTrips.prompt(node, time.Duration(m.Answers), k.age())
 	if m.Logical != 0 && node.Role() == model.Journal && (prompt && !k.logical.known || node == k.log.Leader && node != k.env.Self().Node) {
 		k.logical.hear(model.Time(m.Logical), uptime)
-		k.logical.doubted = m.Doubted
+		k.logical.doubted, k.logical.settingUntil = m.Doubted, uptime+min(time.Duration(m.SettingFor), settingWait)
 	}
 	answer, unread := k.clockSample(), !prompt && k.clocks[node] == nil
 	if answer.Answers = m.Asks; unread {

@@ -91,3 +91,27 @@ func TestOnlyAPromptAnswerTellsAClock(t *testing.T) {
 		}
 	}
 }
+
+// The heir last heard its leader a second before it took over.
+func TestAFailoverNeitherLengthensNorEndsTheWaitForClocksThatAreBehind(t *testing.T) {
+	const last = model.Time(time.Hour)
+	behind := wallTime{known: true, own: 1, least: 1, most: 1}
+	for _, failover := range []time.Duration{settingWait / 2, settingWait} {
+		first, second := model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 2)
+		topology := &journalpb.Topology{Lanes: []*journalpb.LaneConfig{{Replicas: []uint32{uint32(first), uint32(second)}}}}
+		keeperAt := func(node model.NodeID) *Keeper {
+			env := actortest.NewEnv(actor.Addr{Node: node})
+			env.Clock = failover - time.Second
+			return NewKeeper(&logbook.Log{Env: env, Topology: topology, Leader: first}, 0)
+		}
+		leader, follower := keeperAt(first), keeperAt(second)
+		leader.Lead().helm.steer(behind, last, 0)
+		follower.Note(first, leader.clockSample())
+		heir := follower.Lead()
+		for uptime := failover; uptime < 2*settingWait; uptime += time.Second {
+			if heir.helm.steer(behind, last, uptime); heir.Doubted() != (uptime < settingWait) {
+				t.Fatalf("%v after the start, with a failover at %v, doubted is %t", uptime, failover, heir.Doubted())
+			}
+		}
+	}
+}

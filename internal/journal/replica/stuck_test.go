@@ -123,6 +123,23 @@ func TestALeaderThatReachesTooFewWritersHandsOver(t *testing.T) {
 	})
 }
 
+func TestALeaderWithASickDiskAndACutLinkHandsOver(t *testing.T) {
+	for _, replicas := range []int{3, 4, 5} {
+		eachSickness(t, replicas, func(c *cluster, nodes []model.NodeID, sicken func(model.NodeID)) {
+			for _, id := range nodes {
+				c.on(id, 0, func(h *host) { h.SetPreferred(nodes[0]) })
+			}
+			if c.cutLinks(nodes[0], nodes[1]); replicas == 5 {
+				c.sim.Node(nodes[4]).Crash()
+			}
+			c.sim.Run(2 * settledWithin)
+			sicken(nodes[0])
+			c.sim.Run(2 * sickAfter)
+			c.settle(3*time.Second, nodes[1:min(replicas, 4)]...)
+		})
+	}
+}
+
 // It still answers reads, and commits the seals that free a full disk.
 func TestALeaderStaysIfNoOtherReachesMoreWriters(t *testing.T) {
 	eachSickness(t, 3, func(c *cluster, nodes []model.NodeID, sicken func(model.NodeID)) {

@@ -15,9 +15,11 @@ const reachedWithin = 3 * quietBeat
 
 func (p *peer) writes() bool { return !p.full && !p.stuck }
 
+func (g *Group) takesInputs() bool { return g.config.Log.Writable() && !g.diskStuck() }
+
 // reachesWriters reports whether this replica's own disk takes inputs, and with those of the peers that pass a test, a majority's do.
 func (g *Group) reachesWriters(reaches func(*peer) bool) bool {
-	return g.config.Log.Writable() && !g.diskStuck() && g.quorum(g.members, func(p *peer) bool { return p.writes() && reaches(p) })
+	return g.takesInputs() && g.quorum(g.members, func(p *peer) bool { return p.writes() && reaches(p) })
 }
 
 func (g *Group) answersDirectly(p *peer) bool {
@@ -32,7 +34,7 @@ func (g *Group) checkWriters() {
 			others = append(others, g.peer(node))
 		}
 	}
-	if g.lead.successor != 0 || !slices.ContainsFunc(others, func(p *peer) bool { return g.following(p) && !p.writes() }) {
+	if g.lead.successor != 0 || g.takesInputs() && !slices.ContainsFunc(others, func(p *peer) bool { return g.following(p) && !p.writes() }) {
 		return
 	}
 	ask, content := g.now >= g.lead.surveyAt, g.reachesWriters(g.following)

@@ -302,6 +302,32 @@ func TestARemovedNodesWordOfGrowthStopsNobody(t *testing.T) {
 	}
 }
 
+func TestARemovedNodesWordStopsNoNodeThatMissedTheRemoval(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2, Archive: "archive"})
+	c.Start(c.Nodes()...)
+	ctx, cluster, first, leaver := t.Context(), operator.Cluster{API: c.Client}, model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 4)
+	word := &journalpb.Growth{Journals: 9, Lineage: c.OpenArchive().Lineage()}
+	var err error
+	word.Signature, word.Certificate, err = addJournal(t, c, cluster, leaver).Sign(fmt.Sprintf("growth %q %q 0 9", c.ID, word.Lineage))
+	must(t, err)
+	c.Stop(first)
+	must(t, cluster.Remove(ctx, leaver, 0))
+	others := slices.Concat(nodes(model.Journal, 2, 3), nodes(model.Worker, 1, 2))
+	c.Stop(others...)
+
+	c.Archive = "" // which would tell of the removal
+	c.Start(first)
+	settings := atFirst(t, c, c.Client.Config().Token).Config()
+	settings.Growth = base64.RawURLEncoding.EncodeToString(model.Marshal(word))
+	bearer, err := client.New(settings)
+	must(t, err)
+	defer bearer.Close()
+	must(t, second(client.Call(ctx, bearer.RetryingFor(time.Minute), client.API.GetCluster, &reprisev1.GetClusterRequest{})))
+	c.Start(others...)
+	must(t, second(bearer.RetryingFor(time.Minute).Submit(ctx, &reprisev1.SubmitRequest{Source: returnsOne})))
+}
+
 func TestASessionOutlastsTheControlLanesOutage(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})

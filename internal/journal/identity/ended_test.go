@@ -7,7 +7,22 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
+
+// Clusters of the first two releases have no id. The worker's folder is of another such cluster, which was recovered.
+func TestAWorkerOfAnotherClusterWithoutAnIDEndsNoLineage(t *testing.T) {
+	knownbug.Fails(t, "which a recovery has replaced")
+	sound, other, worker := newNode(t, model.Journal, 1), newNode(t, model.Journal, 1), newNode(t, model.Worker, 1)
+	sound.cfg.ID, other.cfg.ID, worker.cfg.ID = "", "", ""
+	sound.work().start()
+	other.work().start()
+	other.must(other.Enter("c", &historypb.Origin{Lineage: "root", Ended: Ending(nil, "")}, other.Founding))
+	meet(worker.start(), other)
+	if meet(worker.start(), sound); sound.Ended() != nil {
+		t.Error(sound.Ended())
+	}
+}
 
 func TestOnlyARecoveryEndsALineage(t *testing.T) {
 	for name, c := range map[string]struct {

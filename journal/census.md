@@ -78,7 +78,7 @@ that is added later waits 300 ms for that, and then begins with any majority who
 
 **Witnesses** guard against disks that are all old or all empty. Every journal node, and the five lowest-numbered workers, keeps how far each lane has got and who its members are. When half or more
 of a lane's replicas start together, they ask the witnesses. They adopt a later membership, and refuse to start if a witness saw a commit that they lack. All but one of the other journal nodes in their
-topology or `reprise.toml` must answer, unless drained or lost. So must a worker, if one of those does not or the lane has under 3 replicas. They wait 2 s for more, unless all those and two workers have answered.
+topology or `reprise.toml` must answer, unless lost. [Most workers](bugs/a-lane-that-grew-onto-drained-nodes-forked.md) can answer for those that are drained, and none need answer beside an absence and a voter that has been running. A worker must answer too, if one of those does not or the lane has under 3 replicas. They wait 2 s for more, unless all those and two workers have answered.
 
 From semantics 2, a replica that is silent for 1 s is **absent**, once two or three witnesses outside the lane have recorded it. The others can then restart without it, while those witnesses are up and at most one is
 stale. It takes part again once all the others, or two witnesses, have recorded its return. One that dies as the others restart must be declared **lost** by an operator. That counts its disk among the minority,
@@ -103,4 +103,4 @@ Beyond a stale minority, only witnesses can notice old disks. More than five wor
 |---|---|
 | A sole replica is rolled back | the copy is newer than what the answering workers last heard: up to 1.2 s before the stop, or 6.2 s if they restarted too |
 | A sole replica is wiped or rolled back | every worker that answers has lost or rolled back its disk as well |
-| Old replicas return after the lane grew or moved | neither their disks nor their `reprise.toml` name two of the later replicas as undrained (one, if the lane had four or six), and no later replica, and no worker that remembers, reaches them within the wait. They then serve until a client, agent, node or archive that saw the growth reaches them, and stop for good. |
+| Old replicas return after the lane grew or moved | neither their disks nor their `reprise.toml` name two of the later replicas (one, if the lane had four or six), or they name them as drained and most workers know no better, and no later replica, and no worker that remembers, reaches them within the wait. They then serve until a client, agent, node or archive that saw the growth reaches them, and stop for good. |

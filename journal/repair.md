@@ -59,8 +59,8 @@ The model takes each census to be of one moment, and leaves out absences; [the g
 
 - **A paused node lost its lease.** On real processes, a node that was leased during a pause seemed to have restarted once it answered, and a second replica was cleared. A node that gives no start time must now start after the lease did.
   That one comparison trusts its clock: one that is behind keeps the lease until it expires. A zone that is wholly silent keeps its lease too. Three requests at once gave one lease.
-- **A drain for silence weakened the witnesses.** A starting replica asks no drained node whether the lane has grown. So two stale disks and a replica that missed two spares' return could have forked a lane that then grew onto those.
-  Waiting for drained nodes would make each power cut after two repairs need an operator. Instead, a lane grows onto such a node only once every journal node knows of its return. A replacement allows no more stale disks, and does not wait. This was found by reading.
+- **A drain for silence weakened the witnesses.** A starting replica asked no drained node whether the lane has grown. So two stale disks and a replica that missed two spares' return could have forked a lane that then grew onto those.
+  Waiting for drained nodes would make each power cut after two repairs need an operator. Instead, a lane grows onto such a node only once every journal node knows of its return. A replacement allows no more stale disks, and does not wait. This was found by reading, and [was not enough](bugs/a-lane-that-grew-onto-drained-nodes-forked.md).
 - **A jump of logical time** ends leases and pauses early. `may-stop` still refuses while a replica is down or behind.
 - **The simulator's seeds.** Four of the 200 in the ordinary tests now play repairs instead of random faults, so those tests run 204. One of the seeds that once failed does too, and 39 others found the same bug.
   The 200 passed before this reading's changes. After them, 117 that repair, reshape, grow or lose a machine did.

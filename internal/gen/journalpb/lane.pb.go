@@ -630,7 +630,7 @@ type JournalNode struct {
 	ApiAddress  string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	// While it is drained: the node that an operator has chosen to take its replicas.
 	Successor uint32 `protobuf:"varint,10,opt,name=successor,proto3" json:"successor,omitempty"`
-	// The version of the topology that last took it back after the cluster had drained it for silence, or 0.
+	// The version of the topology that last took it back after a drain, or 0.
 	ResumedIn     uint64 `protobuf:"varint,11,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -25,10 +25,12 @@ const (
 type LaneRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An entry that is committed, and the members as of it.
-	Term          uint64   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Members       *Members `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
-	Absence       *Absence `protobuf:"bytes,4,opt,name=absence,proto3" json:"absence,omitempty"`
+	Term    uint64   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index   uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Members *Members `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
+	Absence *Absence `protobuf:"bytes,4,opt,name=absence,proto3" json:"absence,omitempty"`
+	// How many workers were running as witnesses at that entry, or 0 if that is not known.
+	Workers       uint32 `protobuf:"varint,5,opt,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *LaneRecord) GetAbsence() *Absence {
 	return nil
 }
 
+func (x *LaneRecord) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
 // A node's file "witness".
 type WitnessFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -149,13 +158,14 @@ var File_reprise_journal_v1_witness_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/witness.proto\x12\x12reprise.journal.v1\x1a\x1creprise/journal/v1/wal.proto\"\xa4\x01\n" +
+	" reprise/journal/v1/witness.proto\x12\x12reprise.journal.v1\x1a\x1creprise/journal/v1/wal.proto\"\xbe\x01\n" +
 	"\n" +
 	"LaneRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
 	"\amembers\x18\x03 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\x125\n" +
-	"\aabsence\x18\x04 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\"\xc1\x01\n" +
+	"\aabsence\x18\x04 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12\x18\n" +
+	"\aworkers\x18\x05 \x01(\rR\aworkers\"\xc1\x01\n" +
 	"\vWitnessFile\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12@\n" +
 	"\x05lanes\x18\x02 \x03(\v2*.reprise.journal.v1.WitnessFile.LanesEntryR\x05lanes\x1aX\n" +

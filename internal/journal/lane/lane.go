@@ -154,6 +154,7 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 func (l *Lane) nameWitnesses() {
 	l.callers = l.config.Callers.List()
 	l.log.Raft.SetWitnesses(witness.Of(l.log.Topology, slices.Concat(l.config.Configured, l.callers)), l.log.Topology.Version)
+	l.log.Raft.SetDrained(witness.Drained(l.log.Topology), l.callers)
 }
 
 // announceTopology tells the relay, which tells every lane of the node.

@@ -35,6 +35,7 @@ type cluster struct {
 	started    func(*Group)
 	wanted     []model.NodeID
 	witnesses  []model.NodeID
+	drained    []model.NodeID
 	placeOf    func(model.NodeID) (zone string, machine uint64)
 	pace       time.Duration // between a leader's proposals; 0 for none
 	entryBytes int
@@ -135,6 +136,7 @@ func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
 	h.Group = New(env, config, h)
 	h.SetMembers(c.wanted)
 	h.SetWitnesses(c.witnesses, 0)
+	h.SetDrained(c.drained, c.witnesses)
 	h.UseCouriers(1)
 	c.started(h.Group)
 	c.hosts[env.Self().Node][lane] = h

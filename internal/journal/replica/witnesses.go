@@ -31,6 +31,8 @@ const (
 type rollCall struct {
 	witnesses  []model.NodeID
 	topology   uint64 // the version that names them
+	drained    []model.NodeID
+	workers    uint32 // how many of the witnesses are workers that run
 	answers    map[model.NodeID]*meshpb.Testimony
 	answeredAt map[model.NodeID]time.Duration
 	// seen is how long each node has been sending something without a break.
@@ -46,6 +48,16 @@ func (g *Group) SetWitnesses(nodes []model.NodeID, topology uint64) {
 	g.roll.witnesses, g.roll.topology = nodes, topology
 }
 
+// SetDrained follows SetWitnesses. It names the journal nodes that are asked only at a start, and the workers that run, most of which can answer for them.
+func (g *Group) SetDrained(drained, running []model.NodeID) {
+	g.roll.drained, g.roll.workers = drained, 0
+	for _, node := range running {
+		if node.Role() == model.Worker && slices.Contains(g.roll.witnesses, node) {
+			g.roll.workers++
+		}
+	}
+}
+
 func (g *Group) toWitness(node model.NodeID, m *meshpb.Attest) {
 	m.Stamp = int64(g.now)
 	g.env.Send(actor.Addr{Node: node, Port: actor.PortWitness}, m)
@@ -58,7 +70,7 @@ func (g *Group) attest() {
 	}
 	news, every := g.lead.attested != g.members, attestEvery*time.Duration(max(len(g.roll.witnesses)/10, 1))
 	g.lead.attested, g.lead.attestAt = g.members, g.now.Truncate(every)+every
-	record := &journalpb.LaneRecord{Term: g.committed.term, Index: g.committed.index, Members: g.membersAt(g.committed.index)}
+	record := &journalpb.LaneRecord{Term: g.committed.term, Index: g.committed.index, Members: g.membersAt(g.committed.index), Workers: g.roll.workers}
 	for _, node := range g.roll.witnesses {
 		if news || node.Role() == model.Worker {
 			g.toWitness(node, &meshpb.Attest{Record: record})
@@ -68,13 +80,13 @@ func (g *Group) attest() {
 
 func (g *Group) callRoll() {
 	if members := g.newestMembers(); len(members.GetVoters())%2 == 0 {
-		for _, node := range g.nonVoters(members) {
+		for _, node := range g.nonVoters(members, 0) {
 			if g.roll.answers[node] != nil { // hasNoNewcomer needs a fresh answer.
 				g.toWitness(node, &meshpb.Attest{Run: g.run})
 			}
 		}
 	}
-	for _, node := range g.roll.witnesses {
+	for _, node := range slices.Concat(g.roll.witnesses, g.roll.drained) {
 		if g.roll.answers[node] != nil {
 			continue
 		}
@@ -143,18 +155,33 @@ func (g *Group) answered(node model.NodeID) bool {
 	return g.roll.answers[node] != nil || seen.last >= seen.first+rollCallFor
 }
 
-// nonVoters returns the journal nodes that the lane may have grown onto.
-func (g *Group) nonVoters(members *journalpb.Members) []model.NodeID {
+// workersRuleOutGrowth reports whether so many remember anything that one would know of a growth onto drained nodes, though so many are rolled back.
+func (g *Group) workersRuleOutGrowth(rolledBack int) bool {
+	var informed, running int
+	for node, m := range g.roll.answers {
+		if node.Role() == model.Worker && (m.Record.GetIndex() > 0 || m.Record.GetWorkers() > 0) {
+			informed, running = informed+1, max(running, int(m.Record.Workers))
+		}
+	}
+	most := witness.Most(running)
+	return informed >= max(most, min(most+rolledBack, running))
+}
+
+// nonVoters returns the journal nodes that the lane may have grown onto. A drain can be undone, so no replica's disk is believed about one.
+func (g *Group) nonVoters(members *journalpb.Members, rolledBackWorkers int) []model.NodeID {
 	nodes := slices.Concat(g.roll.witnesses, g.wanted)
+	if !g.workersRuleOutGrowth(rolledBackWorkers) {
+		nodes = append(nodes, g.roll.drained...)
+	}
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node model.NodeID) bool {
 		return node.Role() != model.Journal || node == g.self || isVoter(members, node)
 	})
 }
 
-// outsiders returns the nonVoters that have not answered.
+// outsiders returns the nonVoters that have not answered. It allows for one rolled-back worker, unless a silent voter's machine may have taken one along.
 func (g *Group) outsiders(c census) []model.NodeID {
-	return slices.DeleteFunc(g.nonVoters(c.members), func(node model.NodeID) bool {
+	return slices.DeleteFunc(g.nonVoters(c.members, max(1-c.silent, 0)), func(node model.NodeID) bool {
 		return g.answered(node) || g.peer(node).lost || g.peer(node).report != nil
 	})
 }
@@ -162,7 +189,7 @@ func (g *Group) outsiders(c census) []model.NodeID {
 // hasNoNewcomer reports whether no other node can have been a voter at the moment of a census. A newcomer need not know of its promotion,
 // but holds the entry that made it a learner. So either the members name it, or its log goes beyond them, or it is one of the stale disks.
 func (g *Group) hasNoNewcomer(c census, since time.Duration) bool {
-	return isVoter(c.members, g.self) && len(c.members.GetLearners()) == 0 && !slices.ContainsFunc(g.nonVoters(c.members), func(node model.NodeID) bool {
+	return isVoter(c.members, g.self) && len(c.members.GetLearners()) == 0 && !slices.ContainsFunc(g.nonVoters(c.members, 0), func(node model.NodeID) bool {
 		m := g.roll.answers[node]
 		return (m == nil || time.Duration(m.Stamp) < since || m.LastIndex > c.floor.commit) && !g.isLost(node)
 	})
@@ -189,6 +216,9 @@ func (g *Group) doubt(c census) string {
 	}
 	if p := g.betterInformed(); p != nil {
 		return fmt.Sprintf("waiting for the later topology that %s has", p.node)
+	}
+	if c.excused && c.silent+c.unproven < c.voters {
+		return "" // No voter changes until the absence ends, which one of its witnesses would know, or else the voter that has been running.
 	}
 	var workers, informed int
 	for node := range g.roll.seen {

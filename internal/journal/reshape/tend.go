@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 )
 
 // DefaultReplaceAfter outlasts a machine's reboot.
@@ -156,20 +157,36 @@ func (p *plan) resumeReturned() (resumed bool) {
 }
 
 func (p *plan) undrain(id uint32) {
-	if slices.Contains(p.next.Silent, id) && slices.Contains(p.next.Drained, id) {
-		p.journal(id).ResumedIn = p.next.Version + 1
+	if node := p.journal(id); node != nil && slices.Contains(p.next.Drained, id) {
+		node.ResumedIn = p.next.Version + 1
 	}
 	p.next.Drained = without(p.next.Drained, id)
 }
 
-// awaitReturnKnown reports whether a lane may grow onto a node. A starting replica asks no drained node whether its lane has grown.
-// So one that missed this node's return could fork the lane, together with the further stale disk that growth allows.
+// awaitReturnKnown reports whether a lane may grow onto a node. A starting replica does without a drained node on the word of most workers.
+// If it and they had missed this node's return, they could fork the lane, together with the further stale disk that growth allows.
 func (p *plan) awaitReturnKnown(id uint32) bool {
+	if p.journal(id).ResumedIn == 0 {
+		return true
+	}
 	for _, other := range p.next.Nodes {
 		if p.node(other.Id).GetTopologyVersion() < p.journal(id).ResumedIn {
 			p.await("%s may not know that %s is back, so no lane can grow onto that yet; start %[1]s, or `reprise cluster remove` it", name(other.Id), name(id))
 			return false
 		}
+	}
+	var workers int
+	var down []string
+	for _, node := range witness.Of(p.next, nil) {
+		if status := p.node(uint32(node)); status != nil && node.Role() == model.Worker {
+			if workers++; !status.Up {
+				down = append(down, status.Node)
+			}
+		}
+	}
+	if len(down) >= witness.Most(workers) {
+		p.await("%s would not hear that a lane has grown onto %s, which was once drained; start them, or `reprise cluster remove` them", strings.Join(down, ", "), name(id))
+		return false
 	}
 	return true
 }

@@ -259,6 +259,28 @@ func TestALaneGrowsOntoNodesThatWereSilentOnlyOnceAllKnowOfTheirReturn(t *testin
 	c.wantOn(0, 1, 2, 3, 4, 5)
 }
 
+func TestALaneGrowsOntoANodeThatAnOperatorResumedOnlyIfThatIsHeard(t *testing.T) {
+	c := newTended(t, 5)
+	c.topology.Drained = []uint32{c.topology.Nodes[4].Id}
+	(&plan{next: c.topology}).undrain(c.topology.Nodes[4].Id)
+	c.topology.Version++
+	for down, want := range map[string]string{
+		"journal-3": "journal-3 may not know that journal-5 is back", "worker-1 worker-3": "worker-1, worker-3 would not hear", "worker-3": "",
+	} {
+		status := c.survey()
+		status.Nodes = slices.DeleteFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return strings.HasPrefix(n.Node, "worker") })
+		status.Nodes = append(status.Nodes, []*reprisev1.NodeStatus{{Node: "worker-1"}, {Node: "worker-2"}, {Node: "worker-3"}}...)
+		for _, node := range status.Nodes {
+			if node.Up = !strings.Contains(down, node.Node); node.Up {
+				node.TopologyVersion = c.topology.Version
+			}
+		}
+		if next, why, err := Step(c.topology, status, onNodes(1, 2, 3, 4, 5)); err != nil || (next != nil) != (want == "") || !strings.Contains(why, want) {
+			t.Errorf("with %s down, it grows: %t, and waits for %q; %v", down, next != nil, why, err)
+		}
+	}
+}
+
 func TestRepairTakesNoSpareWhoseDiskIsStuck(t *testing.T) {
 	c := newTended(t, 5)
 	c.distort = func(s *reprisev1.GetClusterResponse) { findNode(s, "journal-4").DiskStuck = true }

@@ -37,6 +37,20 @@ func Of(topology *journalpb.Topology, others []model.NodeID) []model.NodeID {
 	return slices.DeleteFunc(slices.Compact(nodes), gone)
 }
 
+// Drained lists the journal nodes that are out of service. They still answer as witnesses, and may have been taken back since that topology.
+func Drained(topology *journalpb.Topology) (nodes []model.NodeID) {
+	for _, node := range topology.Nodes {
+		if slices.Contains(topology.Drained, node.Id) {
+			nodes = append(nodes, model.NodeID(node.Id))
+		}
+	}
+	return nodes
+}
+
+// Most is how many of so many workers can tell a starting replica that its lane has not grown onto drained nodes.
+// So no lane grows onto a node that was once drained while that many are down.
+func Most(workers int) int { return max(workers/2+1, 2) }
+
 func isGone(topology *journalpb.Topology, node model.NodeID) bool {
 	return slices.Contains(topology.Removed, uint32(node)) || slices.Contains(topology.Drained, uint32(node))
 }

@@ -46,7 +46,7 @@ func Merge(a, b *journalpb.LaneRecord) *journalpb.LaneRecord {
 		later = b
 	}
 	if absence := LaterAbsence(a.GetAbsence(), b.GetAbsence()); absence != later.GetAbsence() {
-		return &journalpb.LaneRecord{Term: later.GetTerm(), Index: later.GetIndex(), Members: later.GetMembers(), Absence: absence}
+		return &journalpb.LaneRecord{Term: later.GetTerm(), Index: later.GetIndex(), Members: later.GetMembers(), Workers: later.GetWorkers(), Absence: absence}
 	}
 	return later
 }
@@ -218,6 +218,9 @@ func (w *Witness) Flush() {
 	for _, q := range w.asked {
 		lane, _ := q.from.Port.Lane()
 		m := &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved}
+		if workers := w.lanes[uint32(model.ControlLane)].GetWorkers(); m.Record == nil && workers > 0 {
+			m.Record = &journalpb.LaneRecord{Workers: workers} // It has not been wiped, so the lane is new.
+		}
 		m.Zone, m.Machine = zones.OfWorker(w.topology(), uint32(w.env.Self().Node), w.zone), w.machine
 		if old, told := w.recalled[uint32(lane)], m.Record.GetAbsence(); old != nil {
 			m.Recalled = old.Term == told.GetTerm() && old.Index == told.GetIndex()

@@ -7,6 +7,11 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: RepriseAgentDown
+        expr: max by (agent) (reprise_agent_up) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.agent }} does not report"}
       - alert: RepriseNodeUnhealthy
         expr: reprise_problems > 0
         for: 2m

@@ -83,7 +83,9 @@ type NodeStatus struct {
 	JoinedKey []byte `protobuf:"bytes,70,opt,name=joined_key,json=joinedKey,proto3" json:"joined_key,omitempty"`
 	NextKey   []byte `protobuf:"bytes,71,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// Of a journal node: its disk holds the keys that clients trust only in a form that takes another member to open.
-	KeysSealed    bool `protobuf:"varint,72,opt,name=keys_sealed,json=keysSealed,proto3" json:"keys_sealed,omitempty"`
+	KeysSealed bool `protobuf:"varint,72,opt,name=keys_sealed,json=keysSealed,proto3" json:"keys_sealed,omitempty"`
+	// Of a journal node: the public half of the key with which it signs evidence.
+	ClusterKey    []byte `protobuf:"bytes,73,opt,name=cluster_key,json=clusterKey,proto3" json:"cluster_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *NodeStatus) GetKeysSealed() bool {
 		return x.KeysSealed
 	}
 	return false
+}
+
+func (x *NodeStatus) GetClusterKey() []byte {
+	if x != nil {
+		return x.ClusterKey
+	}
+	return nil
 }
 
 // One replica of a lane, as its own node sees it.
@@ -1752,7 +1761,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcb\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xec\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1797,7 +1806,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"joined_key\x18F \x01(\fR\tjoinedKey\x12\x19\n" +
 	"\bnext_key\x18G \x01(\fR\anextKey\x12\x1f\n" +
 	"\vkeys_sealed\x18H \x01(\bR\n" +
-	"keysSealed\x1aA\n" +
+	"keysSealed\x12\x1f\n" +
+	"\vcluster_key\x18I \x01(\fR\n" +
+	"clusterKey\x1aA\n" +
 	"\x13FilesAssumedMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfa\x02\n" +

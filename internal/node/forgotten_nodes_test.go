@@ -11,11 +11,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestADeadAgentIsStillListedAfterTheJournalNodesRestart(t *testing.T) {
-	knownbug.Fails(t, "agent-1 is forgotten")
 	t.Parallel()
 	c := nodetest.New(t, local.Shape{Lanes: 1, Providers: []string{"alpha"}})
 	cluster, journals := operator.Cluster{API: c.Client}, nodes(model.Journal, 1, 2, 3)

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/server"
+	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
@@ -50,6 +51,17 @@ func (o *Options) keepIn(fs disk.FS) func(*journalpb.Topology) {
 
 // seeds are the journal nodes that the configuration names.
 func (o *Options) seeds() []model.NodeID { return slices.Sorted(maps.Keys(o.Cluster.MeshAddresses())) }
+
+// configured are the workers and agents that it names.
+func (o *Options) configured() (nodes []model.NodeID) {
+	for i := range o.Cluster.Workers {
+		nodes = append(nodes, model.NodeOf(model.Worker, i+1))
+	}
+	for _, agent := range o.Cluster.Agents {
+		nodes = append(nodes, config.ID(agent.Name))
+	}
+	return nodes
+}
 
 func findJournal(topology *journalpb.Topology, id model.NodeID) *journalpb.JournalNode {
 	if at := slices.IndexFunc(topology.Nodes, func(n *journalpb.JournalNode) bool { return n.Id == uint32(id) }); at >= 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journal/roll"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/node/sealed"
@@ -59,7 +60,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 			members.Adopt(topology)
 			o.identity.NoteTopology(topology)
 		},
-		HostGrid: grid.Spawn,
+		HostGrid: grid.Spawn, Background: o.savingTopology,
 	})
 	if err != nil {
 		return err
@@ -70,6 +71,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	alone := len(members.Topology().Lanes[model.ControlLane].Replicas) == 1 && journal.Log().Last(model.ControlLane) > 0
 
+	known := roll.Open(fs, o.configured())
+	defer known.Close()
 	meshConfig := o.meshConfig(credentials, members)
 	meshConfig.Listen = o.listenAddress(self.MeshAddress)
 	mesh, err := live.Start(meshConfig)
@@ -101,8 +104,8 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	defer history.Close()
 	expiring := &expiry{mesh: mesh, history: history, files: stored}
-	health := &journalHealth{expiry: expiring, mesh: mesh, journal: journal, history: history, files: stored, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
-	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe})
+	health := &journalHealth{api: &started, expiry: expiring, mesh: mesh, journal: journal, history: history, files: stored, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
+	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe, OutOfTouch: health.outOfTouch, Roll: known})
 	if err != nil {
 		return err
 	}
@@ -110,6 +113,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 
 	memory := MemoryBudget(o.Cluster)
 	told := &notices{Book: o.startOperators(mesh, journal, history, fs), members: members, record: o.identity}
+	defer told.Close()
 	credentials.Refuse(told.refuses)
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),

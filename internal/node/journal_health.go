@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/files"
@@ -39,6 +40,8 @@ type journalHealth struct {
 	expiry  *expiry
 	files   *files.Store
 	fs      disk.FS
+	// api holds nil until the gateway has started.
+	api *atomic.Pointer[gateway.Gateway]
 	// acceptLoss is the flag, which should not outlast the emergency.
 	acceptLoss bool
 	filling    diskForecast
@@ -95,6 +98,14 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 	return h.marks(status)
 }
 
+// outOfTouch goes by the gateway, since a node may have no replica of the control lane, or one that its gateway does not hear.
+func (h *journalHealth) outOfTouch() string {
+	if api := h.api.Load(); api == nil || !api.Current() {
+		return "it hears of no new epochs; check the other journal nodes, and the network between them"
+	}
+	return ""
+}
+
 // missingPacks counts one for a store that is too busy to say, since its packs cannot be relied on.
 func (h *journalHealth) missingPacks(ctx context.Context, id model.LaneID) uint32 {
 	ctx, cancel := context.WithTimeout(ctx, storeWait)
@@ -108,6 +119,10 @@ func (h *journalHealth) missingPacks(ctx context.Context, id model.LaneID) uint3
 
 // marks are of what follows the node's replicas. Lanes are watched by their leaders.
 func (h *journalHealth) marks(status *reprisev1.NodeStatus) (marks []stall.Mark) {
+	if api := h.api.Load(); api != nil {
+		// A node that is not ready has said why.
+		marks = append(marks, stall.Mark{What: "its view of the cluster", At: api.Epoch(), Idle: !status.Ready, Cause: "it hears of no new epochs"})
+	}
 	for _, r := range status.Replicas {
 		marks = append(marks, h.history.IndexProgress(model.LaneID(r.Lane), r.AppliedIndex))
 	}

@@ -196,6 +196,9 @@ func (k *keyring) signingKey() ed25519.PrivateKey {
 // Describe implements monitor.Keys.
 func (k *keyring) Describe(status *reprisev1.NodeStatus) {
 	status.KeysSealed, status.Ready = k.isSealed.Load(), status.Ready && !k.locked()
+	if key := k.signing.Load(); key != nil {
+		status.ClusterKey = key.Public().(ed25519.PublicKey)
+	}
 	if next := k.nextKey.Load(); next != nil {
 		status.NextKey = next.ID
 	}

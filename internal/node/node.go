@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -65,9 +66,10 @@ type Options struct {
 	Release string
 	Log     *slog.Logger
 
-	keys     *keyring
-	identity *identity.Record
-	founding *founding.Node
+	keys           *keyring
+	identity       *identity.Record
+	founding       *founding.Node
+	savingTopology *disk.Background
 }
 
 // Run runs the node until the context ends or the node fails.
@@ -116,6 +118,8 @@ func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs di
 	if err := o.consultArchive(ctx); err != nil {
 		return err
 	}
+	o.savingTopology = new(disk.Background)
+	defer o.savingTopology.Wait(nil)
 	switch members := o.members(fs); o.ID.Role() {
 	case model.Journal:
 		err = runJournal(ctx, o, credentials, members, fs)
@@ -153,7 +157,8 @@ func wait(ctx context.Context, mesh *live.Node) error {
 
 // watch monitors a worker or an agent until it stops.
 func (o *Options) watch(ctx context.Context, config monitor.Config, fs disk.FS) error {
-	config.Keep, config.Hints = o.keepIn(fs), identity.LastJournals(fs)
+	config.Keep = func(topology *journalpb.Topology) { o.savingTopology.Do(func() { o.keepIn(fs)(topology) }) }
+	config.Hints = identity.LastJournals(fs)
 	_, stop, err := o.startMonitor(config)
 	if err != nil {
 		return err

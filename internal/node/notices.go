@@ -95,6 +95,7 @@ func (n *notices) refuses(node model.NodeID, ends time.Time) bool {
 // Share implements access.Memory.
 func (n *notices) Share() {
 	_, _ = n.Recall(false) // Only the exchange matters.
+	n.AwaitSaved()
 	n.awaitRound()
 }
 

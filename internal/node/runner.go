@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -33,6 +35,7 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	web := &http.Client{Transport: credentials.APITransport()}
 	defer web.CloseIdleConnections()
 	next := o.ID.Number()
+	var failingSince atomic.Pointer[time.Time]
 	r, err := runner.New(ctx, runner.Config{
 		Settings: o.runnerSettings(), Node: uint32(o.ID), Folder: folder, Log: o.Log,
 		Secrets: o.secretFolders(),
@@ -42,9 +45,11 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 			answer, err := at.CallUnary(ctx, connect.NewRequest(poll))
 			if err != nil {
 				next++
+				failingSince.CompareAndSwap(nil, new(time.Now()))
 				web.CloseIdleConnections()
 				return nil, err
 			}
+			failingSince.Store(nil)
 			return answer.Msg, nil
 		},
 		Connect: func(token string) (*client.Client, error) { return o.Cluster.ClientWith(token, endpointsOf(members)) },
@@ -64,6 +69,9 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	serving.Go(func() { r.Run(ctx) })
 	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members, Probe: func(_ context.Context, status *reprisev1.NodeStatus) []stall.Mark {
 		status.Scripts, status.Offers, status.DiskFreeBytes = uint32(r.Running()), r.Offers(), freeBytes(fs)
+		if since := failingSince.Load(); since != nil && time.Since(*since) >= stall.Limit {
+			monitor.NotReady(status, "no journal node tells it what to run; if the cluster is well, check its way to their API ports")
+		}
 		return nil
 	}}, fs)
 }

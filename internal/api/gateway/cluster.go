@@ -34,11 +34,17 @@ func (g *Gateway) GetCluster(ctx context.Context, req *connect.Request[reprisev1
 		}
 	}
 	status, _ := g.survey(ctx, req.Msg.WithNodes)
+	if req.Msg.WithNodes && !status.CutOff {
+		status.Warnings = append(status.Warnings, g.unheard(ctx, status)...)
+	}
 	if req.Msg.WithNodes && req.Msg.WithNames {
 		return respond(status, g.addNames(ctx, status))
 	}
 	return respond(status, ctx.Err())
 }
+
+// Current reports whether the node hears of new epochs, without which it serves few calls.
+func (g *Gateway) Current() bool { return g.Epoch() > 0 && g.uplink.Jobs.Stalled() == nil }
 
 // survey also returns the topology in force, or nil if the control lane's leader does not answer.
 func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClusterResponse, *journalpb.Topology) {

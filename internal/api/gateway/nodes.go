@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/overview"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -35,13 +37,21 @@ func (g *Gateway) askNodes(ctx context.Context, topology *journalpb.Topology) []
 	asking.Wait()
 
 	var nodes []*reprisev1.NodeStatus
-	for i, node := range topology.Nodes {
-		own := answers[i].GetOwn()
-		if own == nil {
-			own = &reprisev1.NodeStatus{Node: model.NodeID(node.Id).String()}
+	lastSaid := map[string]*reprisev1.NodeStatus{}
+	for _, answer := range answers {
+		for _, other := range answer.GetOthers() {
+			if overview.Role(other) == model.Journal {
+				lastSaid[other.Node] = other
+			} else {
+				nodes = append(nodes, other)
+			}
 		}
+	}
+	for i, node := range topology.Nodes {
+		name := model.NodeID(node.Id).String()
+		own := cmp.Or(answers[i].GetOwn(), lastSaid[name], &reprisev1.NodeStatus{Node: name})
 		own.ApiAddress, own.MeshAddress = node.ApiAddress, node.MeshAddress
-		nodes = append(append(nodes, own), answers[i].GetOthers()...)
+		nodes = append(nodes, own)
 	}
 	return nodes
 }

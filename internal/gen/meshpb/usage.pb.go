@@ -109,7 +109,7 @@ func (*GetNodeStatuses) Descriptor() ([]byte, []int) {
 type NodeStatuses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Own   *reprisev1.NodeStatus  `protobuf:"bytes,1,opt,name=own,proto3" json:"own,omitempty"`
-	// The workers and agents that have reported to it lately.
+	// The other nodes, as far as it has heard of them. No journal node among them is up, since each answers for itself.
 	Others        []*reprisev1.NodeStatus `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -223,6 +223,167 @@ func (x *StatusNoted) GetAuthorities() []byte {
 	return nil
 }
 
+// From one journal node's monitor to another's, which answers with its Roll unless that has this sum.
+type GetRoll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sum           uint64                 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRoll) Reset() {
+	*x = GetRoll{}
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRoll) ProtoMessage() {}
+
+func (x *GetRoll) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRoll.ProtoReflect.Descriptor instead.
+func (*GetRoll) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetRoll) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+// The nodes that have run in a cluster. It is also a journal node's file "roll".
+type Roll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Entries       map[uint32]*RollEntry  `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Roll) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Roll) GetEntries() map[uint32]*RollEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type RollEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What lasts of the node's latest report.
+	Status *reprisev1.NodeStatus `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// Grows whenever a journal node hears that change.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The cluster's configuration named the node. It is forgotten once that no longer does.
+	Configured    bool `protobuf:"varint,3,opt,name=configured,proto3" json:"configured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollEntry) Reset() {
+	*x = RollEntry{}
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollEntry) ProtoMessage() {}
+
+func (x *RollEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_usage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollEntry.ProtoReflect.Descriptor instead.
+func (*RollEntry) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_usage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RollEntry) GetStatus() *reprisev1.NodeStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *RollEntry) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RollEntry) GetConfigured() bool {
+	if x != nil {
+		return x.Configured
+	}
+	return false
+}
+
 var File_reprise_mesh_v1_usage_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_usage_proto_rawDesc = "" +
@@ -237,7 +398,21 @@ const file_reprise_mesh_v1_usage_proto_rawDesc = "" +
 	"\vStatusNoted\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\x12 \n" +
-	"\vauthorities\x18\x03 \x01(\fR\vauthoritiesB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\vauthorities\x18\x03 \x01(\fR\vauthorities\"\x1b\n" +
+	"\aGetRoll\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\"\xb4\x01\n" +
+	"\x04Roll\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12<\n" +
+	"\aentries\x18\x02 \x03(\v2\".reprise.mesh.v1.Roll.EntriesEntryR\aentries\x1aV\n" +
+	"\fEntriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.reprise.mesh.v1.RollEntryR\x05value:\x028\x01\"w\n" +
+	"\tRollEntry\x12.\n" +
+	"\x06status\x18\x01 \x01(\v2\x16.reprise.v1.NodeStatusR\x06status\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1e\n" +
+	"\n" +
+	"configured\x18\x03 \x01(\bR\n" +
+	"configuredB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_usage_proto_rawDescOnce sync.Once
@@ -251,24 +426,31 @@ func file_reprise_mesh_v1_usage_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_usage_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_mesh_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_reprise_mesh_v1_usage_proto_goTypes = []any{
 	(*GetUsage)(nil),             // 0: reprise.mesh.v1.GetUsage
 	(*GetNodeStatuses)(nil),      // 1: reprise.mesh.v1.GetNodeStatuses
 	(*NodeStatuses)(nil),         // 2: reprise.mesh.v1.NodeStatuses
 	(*StatusNoted)(nil),          // 3: reprise.mesh.v1.StatusNoted
-	(*reprisev1.NodeStatus)(nil), // 4: reprise.v1.NodeStatus
-	(*journalpb.Topology)(nil),   // 5: reprise.journal.v1.Topology
+	(*GetRoll)(nil),              // 4: reprise.mesh.v1.GetRoll
+	(*Roll)(nil),                 // 5: reprise.mesh.v1.Roll
+	(*RollEntry)(nil),            // 6: reprise.mesh.v1.RollEntry
+	nil,                          // 7: reprise.mesh.v1.Roll.EntriesEntry
+	(*reprisev1.NodeStatus)(nil), // 8: reprise.v1.NodeStatus
+	(*journalpb.Topology)(nil),   // 9: reprise.journal.v1.Topology
 }
 var file_reprise_mesh_v1_usage_proto_depIdxs = []int32{
-	4, // 0: reprise.mesh.v1.NodeStatuses.own:type_name -> reprise.v1.NodeStatus
-	4, // 1: reprise.mesh.v1.NodeStatuses.others:type_name -> reprise.v1.NodeStatus
-	5, // 2: reprise.mesh.v1.StatusNoted.topology:type_name -> reprise.journal.v1.Topology
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 0: reprise.mesh.v1.NodeStatuses.own:type_name -> reprise.v1.NodeStatus
+	8, // 1: reprise.mesh.v1.NodeStatuses.others:type_name -> reprise.v1.NodeStatus
+	9, // 2: reprise.mesh.v1.StatusNoted.topology:type_name -> reprise.journal.v1.Topology
+	7, // 3: reprise.mesh.v1.Roll.entries:type_name -> reprise.mesh.v1.Roll.EntriesEntry
+	8, // 4: reprise.mesh.v1.RollEntry.status:type_name -> reprise.v1.NodeStatus
+	6, // 5: reprise.mesh.v1.Roll.EntriesEntry.value:type_name -> reprise.mesh.v1.RollEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_usage_proto_init() }
@@ -282,7 +464,7 @@ func file_reprise_mesh_v1_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_usage_proto_rawDesc), len(file_reprise_mesh_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

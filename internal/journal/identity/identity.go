@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/operators"
+	"github.com/reprise-grid/reprise/internal/journal/roll"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -177,7 +178,7 @@ func forget(files disk.FS) error {
 
 // forgetLineage is forget, but for the journal nodes' addresses.
 func forgetLineage(files disk.FS) error {
-	return errors.Join(operators.Forget(files), remove(files, originFile), forgetHistory(files))
+	return errors.Join(operators.Forget(files), roll.Forget(files), remove(files, originFile), forgetHistory(files))
 }
 
 // forgetHistory drops those that would mislead it in another lineage. Operators' tokens stay revoked in all.

@@ -24,6 +24,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/stall"
 )
 
 const (
@@ -66,15 +67,17 @@ type Config struct {
 type Book struct {
 	Config
 	flights singleflight.Group
+	saving  disk.Background
 
 	mu     sync.Mutex
 	tokens map[string]*journalpb.Token
 	// informed says that those come from the file, the grid, the log, or a peer that had them so.
 	informed bool
-	// saved is what the disk has, if anything.
+	// saved is what the disk has or is being given, if anything.
 	saved *journalpb.Operators
 	// unreadable says that the log has been tried in vain.
 	unreadable bool
+	closed     bool
 }
 
 // Open reads what the node's disk remembers. Spawn Start at PortOperators to share it.
@@ -122,16 +125,35 @@ func (b *Book) learn(tokens []*journalpb.Token) {
 	b.add(tokens)
 	b.informed = true
 	next := b.message()
-	if proto.Equal(next, b.saved) {
-		return
-	}
-	if err := disk.WriteChecked(b.Disk, fileName, model.Marshal(next)); err != nil {
-		b.Log.Warn("cannot save the operators' tokens", "error", err)
-		// An old file would be believed, where the log would be read for a missing one.
-		_ = Forget(b.Disk)
+	if b.closed || proto.Equal(next, b.saved) {
 		return
 	}
 	b.saved = next
+	b.saving.Do(func() {
+		if err := disk.WriteChecked(b.Disk, fileName, model.Marshal(next)); err != nil {
+			b.Log.Warn("cannot save the operators' tokens", "error", err)
+			// An old file would be believed, where the log would be read for a missing one.
+			_ = Forget(b.Disk)
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.saved = nil
+		}
+	})
+}
+
+// Close waits for the disk, which is given nothing afterwards.
+func (b *Book) Close() {
+	b.mu.Lock()
+	b.closed = true
+	b.mu.Unlock()
+	b.saving.Wait(nil)
+}
+
+// AwaitSaved returns once the disk has what the node remembers, or counts as stuck.
+func (b *Book) AwaitSaved() {
+	ctx, cancel := context.WithTimeout(context.Background(), stall.Limit)
+	defer cancel()
+	b.saving.Wait(ctx.Done())
 }
 
 // Keep takes all the operators' tokens that the grid holds now. One that it lacks was given up in an accepted loss.
@@ -234,7 +256,9 @@ func (a answerer) Receive(from actor.Addr, msg any) {
 		// Reading the log waits for other actors, which an actor must not.
 		go func() {
 			a.complete()
-			a.Mesh.Post(from, a.merge(theirs))
+			sum := a.merge(theirs)
+			a.AwaitSaved()
+			a.Mesh.Post(from, sum)
 		}()
 	}
 }

@@ -31,6 +31,8 @@ type Config struct {
 	HostGrid func(env actor.Env, fs disk.FS)
 	// OnTopology, if set, is told of each topology that the node adopts. It must not block.
 	OnTopology func(*journalpb.Topology)
+	// Background, if set, saves those. Otherwise the node's actor does, as a simulation needs.
+	Background *disk.Background
 }
 
 // Node is a journal node, as the rest of its process sees it. It implements history.Journal.

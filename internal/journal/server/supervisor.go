@@ -70,9 +70,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 			if s.adopt(m); from.Node == s.cfg.ID {
 				s.spread(m)
 			}
-			if err := SaveTopology(s.cfg.Disk, m); err != nil {
-				s.env.Log().Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
-			}
+			s.save(m)
 		}
 	case *reprisev1.LaneStatus:
 		if from.Node.Role() == model.Journal {
@@ -100,7 +98,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 
 func (s *supervisor) Flush() { s.relay.Flush() }
 
-// Brief implements actor.Brief. Only a change of topology touches the disk.
+// Brief implements actor.Brief.
 func (*supervisor) Brief() bool { return true }
 
 // adopt starts the lanes that are new to this node. One that is moving away
@@ -129,6 +127,20 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.topology, s.lanes = topology, running
+}
+
+func (s *supervisor) save(topology *journalpb.Topology) {
+	log := s.env.Log()
+	write := func() {
+		if err := SaveTopology(s.cfg.Disk, topology); err != nil {
+			log.Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
+		}
+	}
+	if s.cfg.Background == nil {
+		write()
+	} else {
+		s.cfg.Background.Do(write)
+	}
 }
 
 // spread passes on what a lane here has learnt, since epochs wait for the founders of a new lane to hear of it.

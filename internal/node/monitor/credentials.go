@@ -1,16 +1,12 @@
 package monitor
 
 import (
-	"context"
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
@@ -34,19 +30,7 @@ func describeCredentials(status *reprisev1.NodeStatus, s pki.Summary, now time.T
 	}
 }
 
-// collectExpiries also speaks for the agents that report to this node, since nothing scrapes them.
-func (c collector) collectExpiries(ctx context.Context, s samples, own *reprisev1.NodeStatus) {
-	statuses := []*reprisev1.NodeStatus{own}
-	if c.Mesh.ID().Role() == model.Journal {
-		heard, _ := Ask[*meshpb.NodeStatuses](ctx, c.Mesh, actor.PortMonitor, getHeard{})
-		for _, status := range heard.GetOthers() {
-			if id, _ := model.ParseNode(status.Node); id.Role() == model.Agent && status.Up && status.CredentialsExpireAt != nil {
-				statuses = append(statuses, status)
-			}
-		}
-	}
-	for _, status := range statuses {
-		s.with("holder", status.Node).gauge("credentials_expiry_timestamp_seconds",
-			"When the first of a node's certificates, or their authority, expires.", uint64(max(0, status.CredentialsExpireAt.GetSeconds())))
-	}
+func collectExpiry(s samples, status *reprisev1.NodeStatus) {
+	s.with("holder", status.Node).gauge("credentials_expiry_timestamp_seconds",
+		"When the first of a node's certificates, or their authority, expires.", uint64(max(0, status.CredentialsExpireAt.GetSeconds())))
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// forgetAfter this long down, a worker or agent is no longer listed.
+	// forgetAfter this long down, only the roll knows of a node.
 	forgetAfter = time.Hour
 	// maxStatusBytes bounds what a worker or an agent can make a journal node keep.
 	maxStatusBytes = 8 << 10
@@ -55,11 +55,14 @@ func (e *exchange) Receive(from actor.Addr, msg any) {
 	case ping:
 		e.env.Send(from, m)
 	case getHeard:
-		e.env.Send(from, e.others())
+		e.env.Send(from, e.others(from.Node))
 	case WhoReports:
 		e.env.Send(from, e.reporting())
 	case report:
 		e.send(m.status)
+		if e.Roll != nil {
+			e.keepRoll()
+		}
 		maps.DeleteFunc(e.heard, func(_ model.NodeID, h heard) bool { return e.env.Uptime()-h.at > forgetAfter })
 	case *reprisev1.NodeStatus:
 		e.note(from, m)
@@ -70,6 +73,15 @@ func (e *exchange) Receive(from actor.Addr, msg any) {
 	case *meshpb.GetNodeStatuses:
 		if fromJournal {
 			e.answer(from)
+		}
+	case *meshpb.GetRoll:
+		if fromJournal && e.Roll != nil && m.Sum != e.Roll.Sum() {
+			e.env.Send(from, e.Roll.All())
+		}
+	case *meshpb.Roll:
+		if fromJournal && e.Roll != nil {
+			e.Roll.Merge(m)
+			e.Roll.Save(e.Members.Topology())
 		}
 	}
 }
@@ -105,6 +117,16 @@ func (e *exchange) send(status *reprisev1.NodeStatus) {
 	}
 }
 
+// keepRoll asks the control replicas, to which all nodes report, and one more journal node, which may have outlasted their disks.
+func (e *exchange) keepRoll() {
+	topology := e.Members.Topology()
+	e.Roll.Save(topology)
+	ask, other := &meshpb.GetRoll{Sum: e.Roll.Sum()}, topology.Nodes[e.env.Rand().IntN(len(topology.Nodes))]
+	for _, node := range append(slices.Clone(topology.Lanes[model.ControlLane].Replicas), other.Id) {
+		e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.PortMonitor}, ask)
+	}
+}
+
 func (e *exchange) learn(topology *journalpb.Topology) {
 	for _, node := range topology.Nodes {
 		e.env.Learn(model.NodeID(node.Id), node.MeshAddress)
@@ -120,10 +142,19 @@ func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
 		reply.Authorities = own.Authorities()
 	}
 	e.env.Send(from, reply)
-	if from.Node.Role() == model.Journal {
+	_, known := e.heard[from.Node]
+	switch {
+	case from.Node.Role() == model.Journal:
 		e.heard[from.Node] = heard{at: e.env.Uptime()}
-	} else if proto.Size(status) <= maxStatusBytes {
+	case proto.Size(status) <= maxStatusBytes:
 		e.heard[from.Node] = heard{status, e.env.Uptime()}
+	default:
+		return
+	}
+	if e.Roll != nil && !reply.Removed {
+		if e.Roll.Hear(from.Node, status); !known {
+			e.Roll.Save(e.Members.Topology())
+		}
 	}
 }
 
@@ -156,7 +187,7 @@ func (e *exchange) reporting() (journals []model.NodeID) {
 	return journals
 }
 
-func (e *exchange) others() *meshpb.NodeStatuses {
+func (e *exchange) others(asker model.NodeID) *meshpb.NodeStatuses {
 	answer := new(meshpb.NodeStatuses)
 	for id, h := range e.heard {
 		if h.status == nil {
@@ -166,11 +197,18 @@ func (e *exchange) others() *meshpb.NodeStatuses {
 		status.Node, status.Up = id.String(), e.env.Uptime()-h.at < silentAfter
 		answer.Others = append(answer.Others, status)
 	}
+	if e.Roll != nil && (asker == e.Mesh.ID() || e.hearsAll()) {
+		for id, entry := range e.Roll.All().Entries {
+			if e.heard[model.NodeID(id)].status == nil {
+				answer.Others = append(answer.Others, proto.CloneOf(entry.Status))
+			}
+		}
+	}
 	return answer
 }
 
 func (e *exchange) answer(to actor.Addr) {
-	answer := e.others()
+	answer := e.others(to.Node)
 	// Probing waits for other actors, which an actor must not.
 	go func() {
 		answer.Own = e.Status(context.Background())

@@ -3,7 +3,6 @@ package monitor
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,7 +67,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("mesh_sent_messages", "Messages sent to other nodes.", mesh.FramesSent)
 	s.counter("mesh_received_messages", "Messages received from other nodes.", mesh.FramesReceived)
 	s.counter("mesh_dropped_messages", "Messages that met a full queue or had no way to their node.", mesh.Dropped)
-	c.collectExpiries(ctx, s, status)
+	if collectExpiry(s, status); c.hearsAll() {
+		c.collectAgents(ctx, s)
+	}
 	if role == model.Agent {
 		return
 	}
@@ -85,8 +86,21 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, replica := range status.Replicas {
 		c.collectReplica(ctx, s.with("lane", replica.Lane), replica)
 	}
-	if role == model.Worker || slices.Contains(c.Members.Topology().Lanes[model.ControlLane].Replicas, uint32(c.Mesh.ID())) {
+	if role == model.Worker || c.hearsAll() {
 		c.collectTelemetry(ctx, s)
+	}
+}
+
+// collectAgents speaks for them, since nothing scrapes them.
+func (c collector) collectAgents(ctx context.Context, s samples) {
+	heard, _ := Ask[*meshpb.NodeStatuses](ctx, c.Mesh, actor.PortMonitor, getHeard{})
+	for _, status := range heard.GetOthers() {
+		if id, _ := model.ParseNode(status.Node); id.Role() == model.Agent && !c.Members.Removed(id) {
+			s.with("agent", id).gauge("agent_up", "1 while an agent's reports reach this node.", one(status.Up))
+			if status.Up && status.CredentialsExpireAt != nil {
+				collectExpiry(s, status)
+			}
+		}
 	}
 }
 

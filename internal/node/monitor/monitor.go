@@ -6,6 +6,7 @@ package monitor
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/roll"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/stall"
@@ -54,7 +56,11 @@ type Config struct {
 	Probe func(context.Context, *reprisev1.NodeStatus) []stall.Mark
 	// Keys may be nil.
 	Keys Keys
-	// Keep, if set, is given each newer topology.
+	// Roll is a journal node's.
+	Roll *roll.Roll
+	// OutOfTouch, if set, says why a node that has nothing wrong of its own cannot serve, or returns "".
+	OutOfTouch func() string
+	// Keep, if set, is given each newer topology. It must not block.
 	Keep func(*journalpb.Topology)
 }
 
@@ -116,6 +122,11 @@ func (m *Monitor) Register(more ...prometheus.Collector) { m.registry.MustRegist
 
 func (m *Monitor) local(port actor.Port) actor.Addr { return actor.Addr{Node: m.Mesh.ID(), Port: port} }
 
+// hearsAll reports whether this node is a control replica, and so gets every report.
+func (m *Monitor) hearsAll() bool {
+	return slices.Contains(m.Members.Topology().Lanes[model.ControlLane].Replicas, uint32(m.Mesh.ID()))
+}
+
 func (m *Monitor) notedWithin(d time.Duration) bool {
 	at := time.Duration(m.notedAt.Load())
 	return at != 0 && time.Since(m.started)-at < d
@@ -153,11 +164,15 @@ func (m *Monitor) probeAgent(ctx context.Context) []stall.Mark {
 	return []stall.Mark{mark}
 }
 
-// ownView is Status, and the one trouble that a node cannot report to others.
+// ownView is Status, and the trouble of a node that is cut off, which it cannot report to others.
 func (m *Monitor) ownView(ctx context.Context) *reprisev1.NodeStatus {
 	status := m.Status(ctx)
 	if m.Mesh.ID().Role() != model.Journal && !m.notedWithin(silentAfter) {
 		NotReady(status, "no journal node answers; check the network, and that this node's certificate is the cluster's")
+	} else if m.OutOfTouch != nil && status.Ready {
+		if why := m.OutOfTouch(); why != "" {
+			NotReady(status, why)
+		}
 	}
 	return status
 }

@@ -170,6 +170,8 @@ type retries struct {
 	awaited bool
 	// untrusted holds the errors of the endpoints whose certificates were refused.
 	untrusted map[int]error
+	// sealed says that some node has had no certificate to show.
+	sealed bool
 }
 
 // after returns how long to wait before the next attempt, or why there is none.
@@ -193,12 +195,16 @@ func (r *retries) after(endpoint int, err error) (time.Duration, error) {
 		return 0, err
 	}
 	r.failures++
+	r.sealed = r.sealed || strings.HasSuffix(err.Error(), "remote error: tls: internal error") // The alert has no exported type.
 	if r.failures >= 2*n && !r.awaited && !r.client.reached.Load() {
 		for _, untrusted := range r.untrusted {
 			return 0, untrusted // That says more than that another node is down.
 		}
-		return 0, fmt.Errorf("cannot reach the cluster at %s: %w; start it with `reprise up`, or check %s",
-			strings.Join(r.client.config.Endpoints, ", "), err, ConfigEnv)
+		advice := "start it with `reprise up`, or check " + ConfigEnv
+		if r.sealed {
+			advice = "a journal node is up, but cannot open its sealed keys; start another, or copy its .keys file to it again"
+		}
+		return 0, fmt.Errorf("cannot reach the cluster at %s: %w; %s", strings.Join(r.client.config.Endpoints, ", "), err, advice)
 	}
 	if hint, ok := retryHint(err); ok {
 		return hint + rand.N(hint/4+1), nil

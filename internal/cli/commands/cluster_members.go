@@ -197,7 +197,7 @@ func (f folder) addLaneFor(ctx context.Context, added model.NodeID) (int, error)
 }
 
 func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
-	exposed := id.Role() == model.Journal && !f.Running() && !f.keysSealed(ctx, id)
+	exposure := f.exposure(ctx, id)
 	if err := f.live.Remove(ctx, id, successor); err != nil {
 		return err
 	}
@@ -205,23 +205,28 @@ func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 		return fmt.Errorf("%s has been removed from the cluster, but this folder could not be brought up to date: %w; "+
 			"once it can be written, finish with `reprise cluster remove %[1]s`", id, err)
 	}
-	if exposed {
-		f.note("The keys of %s may not have been sealed. Wipe its machine, or else run `reprise cluster replace-signing-key` and `replace-authority`.", id)
+	if exposure != "" {
+		f.note("%s, or else run `reprise cluster replace-signing-key` and `replace-authority`.", exposure)
 	}
 	return nil
 }
 
-// keysSealed reports whether a journal node's are. One that is down is taken to be like the others.
-func (f folder) keysSealed(ctx context.Context, id model.NodeID) bool {
-	status, err := f.live.Status(ctx)
-	all := err == nil
-	for _, node := range status.GetNodes() {
-		if node.Up && node.Node == id.String() {
-			return node.KeysSealed
-		}
-		all = all && (node.KeysSealed || !node.Up || !holdsReplicas(status, node.Node))
+// exposure says what to do if a node's machine may have keys in plain. They are handed out so, and only a node that runs can seal them.
+func (f folder) exposure(ctx context.Context, id model.NodeID) string {
+	if id.Role() != model.Journal || f.Running() && slices.Contains(f.NodesWithData(), id) {
+		return ""
 	}
-	return all
+	status, _ := f.live.Status(ctx) // Without one, nothing is known to be sealed.
+	for _, node := range status.GetNodes() {
+		switch {
+		case node.Node != id.String() || !node.KeysSealed:
+		case node.Up:
+			return ""
+		case f.HadLatestKeys(node):
+			return fmt.Sprintf("%s is down, and had sealed its keys. If you have since copied %[1]s.keys to it again, wipe its machine", id)
+		}
+	}
+	return fmt.Sprintf("The keys of %s may not have been sealed. Wipe its machine", id)
 }
 
 // newAddCommand adds workers or runners.

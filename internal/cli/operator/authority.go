@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,4 +78,14 @@ func (c Cluster) Revoke(ctx context.Context, node string, ends time.Time, patien
 	}
 	revoke := &reprisev1.RevokeCertificates{Node: node, EndingBefore: timestamppb.New(ends)}
 	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Revoke{Revoke: revoke}})
+}
+
+// addReplacedKeys adds the problem that only the operator's file can show: no node hears of a new key until it is copied.
+func addReplacedKeys(status *reprisev1.GetClusterResponse, former []ed25519.PublicKey) {
+	for _, node := range status.GetNodes() {
+		if node.Up && slices.ContainsFunc(former, func(key ed25519.PublicKey) bool { return bytes.Equal(key, node.ClusterKey) }) {
+			problem := fmt.Sprintf("%s still signs with a key that has been replaced; copy %[1]s.keys to it", node.Node)
+			status.Problems, status.Causes = append(status.Problems, problem), append(status.Causes, &reprisev1.ProblemGroup{Cause: problem})
+		}
+	}
 }

@@ -38,7 +38,9 @@ type Cluster struct {
 
 // Status returns the state of every lane and node.
 func (c Cluster) Status(ctx context.Context) (*reprisev1.GetClusterResponse, error) {
-	return c.API.Cluster(ctx, &reprisev1.GetClusterRequest{WithNodes: true})
+	status, err := c.API.Cluster(ctx, &reprisev1.GetClusterRequest{WithNodes: true})
+	addReplacedKeys(status, c.API.Config().FormerClusterKeys)
+	return status, err
 }
 
 // Until repeats a step for as long as it names something to wait for.

@@ -2,6 +2,8 @@ package config
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -37,15 +39,36 @@ func (c *Cluster) readPair(name string) (pair pki.Pair, err error) {
 	if err != nil {
 		return pair, fmt.Errorf("cannot read the credentials of %s: %w", name, err)
 	}
+	pair.Key = keyFor(pair.Cert, pair.Key)
 	return pair, nil
 }
 
+// keyFor picks a certificate's key from a file that an interrupted renewal has left with two. If none fits, it returns the file.
+func keyFor(cert, keys []byte) []byte {
+	for block, rest := pem.Decode(keys); block != nil; block, rest = pem.Decode(rest) {
+		key := pem.EncodeToMemory(block)
+		if _, err := tls.X509KeyPair(cert, key); err == nil {
+			return key
+		}
+	}
+	return keys
+}
+
 func (c *Cluster) writePair(name string, pair pki.Pair) error {
-	// The certificate comes last, so that a new one always has its key.
-	return replace.Files(
-		replace.Content{Name: c.credential(name + ".key"), Data: pair.Key, Mode: 0o600},
-		replace.Content{Name: c.credential(name + ".crt"), Data: pair.Cert, Mode: 0o644},
-	)
+	return replace.Files(c.stepsTo(name, pair)...)
+}
+
+// stepsTo returns the writes that replace a pair. After each of them, the certificate has its key.
+func (c *Cluster) stepsTo(name string, pair pki.Pair) []replace.Content {
+	key := replace.Content{Name: c.credential(name + ".key"), Data: pair.Key, Mode: 0o600}
+	cert := replace.Content{Name: c.credential(name + ".crt"), Data: pair.Cert, Mode: 0o644}
+	old, err := c.readPair(name)
+	if err != nil {
+		return []replace.Content{key, cert}
+	}
+	both := key
+	both.Data = slices.Concat(pair.Key, old.Key)
+	return []replace.Content{both, cert, key}
 }
 
 // Authority loads the cluster's certificate authority. Only whoever adds nodes needs its key.

@@ -1,11 +1,13 @@
 package config
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/sealed"
 	"github.com/reprise-grid/reprise/internal/platform/replace"
@@ -55,7 +57,15 @@ func (c *Cluster) plainKeys(id model.NodeID) (sealed.Keys, error) {
 		}
 		texts = append(texts, string(text))
 	}
-	return sealed.Keys{API: texts[0], Signing: texts[1]}, nil
+	cert, _ := c.APICertificate(id) // Whoever uses the key reports that.
+	return sealed.Keys{API: string(keyFor(cert, []byte(texts[0]))), Signing: texts[1]}, nil
+}
+
+// HadLatestKeys reports whether the folder has made no keys for a journal node since it gave that status.
+func (c *Cluster) HadLatestKeys(said *reprisev1.NodeStatus) bool {
+	signing, err1 := c.SigningKey()
+	latest, err2 := c.NodeCredentials(ID(said.Node))
+	return errors.Join(err1, err2) == nil && latest.Summary().Ends.Equal(said.CertificateEndsAt.AsTime()) && ed25519.PublicKey(said.ClusterKey).Equal(signing.Public())
 }
 
 // packKeys writes the file of keys for the machine of each journal node among these.

@@ -10,3 +10,5 @@ import (
 func keepOwner(*os.File, fs.FileInfo) {}
 
 func syncFolder(string) error { return nil }
+
+func lock(string) *os.File { return nil }

@@ -26,3 +26,13 @@ func syncFolder(name string) error {
 	}
 	return errors.Join(err, folder.Close())
 }
+
+// lock returns a file that is locked until it is closed, or nil.
+func lock(name string) *os.File {
+	f, err := os.OpenFile(name, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	if err == nil && syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		f.Close()
+		return nil
+	}
+	return f
+}

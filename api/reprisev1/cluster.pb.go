@@ -79,6 +79,8 @@ type NodeStatus struct {
 	Leased bool `protobuf:"varint,53,opt,name=leased,proto3" json:"leased,omitempty"`
 	// Of a journal node: its disk has finished no write for 5 s.
 	DiskStuck bool `protobuf:"varint,54,opt,name=disk_stuck,json=diskStuck,proto3" json:"disk_stuck,omitempty"`
+	// Of a journal node: the other replicas of its lanes from which it has had no report for 5 s.
+	Unheard []string `protobuf:"bytes,55,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// Of a node that joined by token: the SHA-256 of its public key, and of the one that a renewal would give it.
 	JoinedKey []byte `protobuf:"bytes,70,opt,name=joined_key,json=joinedKey,proto3" json:"joined_key,omitempty"`
 	NextKey   []byte `protobuf:"bytes,71,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
@@ -342,6 +344,13 @@ func (x *NodeStatus) GetDiskStuck() bool {
 		return x.DiskStuck
 	}
 	return false
+}
+
+func (x *NodeStatus) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetJoinedKey() []byte {
@@ -1761,8 +1770,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xec\n" +
-	"\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x86\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1801,7 +1809,8 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\bhandover\x184 \x01(\tR\bhandover\x12\x16\n" +
 	"\x06leased\x185 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
-	"disk_stuck\x186 \x01(\bR\tdiskStuck\x12\x1d\n" +
+	"disk_stuck\x186 \x01(\bR\tdiskStuck\x12\x18\n" +
+	"\aunheard\x187 \x03(\tR\aunheard\x12\x1d\n" +
 	"\n" +
 	"joined_key\x18F \x01(\fR\tjoinedKey\x12\x19\n" +
 	"\bnext_key\x18G \x01(\fR\anextKey\x12\x1f\n" +

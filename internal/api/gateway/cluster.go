@@ -97,7 +97,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		for _, node := range status.Nodes {
 			g.judge(status, node)
 		}
-		status.Problems = append(status.Problems, reshape.FileProblems(status)...)
+		status.Problems = slices.Concat(status.Problems, reshape.LinkProblems(status), reshape.FileProblems(status))
 		if advice := sealed.GetLaneAdvice(); advice != "" {
 			status.Warnings = append(status.Warnings, advice)
 		}

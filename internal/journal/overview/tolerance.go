@@ -38,7 +38,7 @@ func (s survey) voters(lane *reprisev1.LaneStatus) (working []string, majority i
 		if r.Learner {
 			continue
 		}
-		if all++; r.Healthy && s.nodes[r.Node].GetUp() {
+		if all++; r.Healthy && s.nodes[r.Node].GetUp() && len(reshape.CutLinks(s.GetClusterResponse, r.Node, working)) == 0 {
 			working = append(working, r.Node)
 		}
 	}

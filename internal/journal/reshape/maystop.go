@@ -52,17 +52,17 @@ func (s stop) replicasLacking(lane *reprisev1.LaneStatus) (reasons []string) {
 	if moving := movement(lane); moving != "" {
 		return []string{moving}
 	}
-	sound := 0
+	var sound []string
 	for _, r := range lane.Replicas {
 		if s.takes(r.Node) {
 			continue
 		}
-		troubles := replicaTroubles(lane, r, findNode(s.status, r.Node))
+		troubles := append(replicaTroubles(lane, r, findNode(s.status, r.Node)), CutLinks(s.status, r.Node, sound)...)
 		if reasons = append(reasons, troubles...); len(troubles) == 0 {
-			sound++
+			sound = append(sound, r.Node)
 		}
 	}
-	if 2*sound > len(lane.Replicas) {
+	if 2*len(sound) > len(lane.Replicas) {
 		return nil
 	}
 	return reasons

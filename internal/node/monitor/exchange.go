@@ -28,6 +28,8 @@ type exchange struct {
 	*Monitor
 	env   actor.Env
 	heard map[model.NodeID]heard
+	// peerSince says since when each other journal node has shared a lane with this one.
+	peerSince map[uint32]time.Duration
 	// told says that a journal node has sent a topology.
 	told bool
 }
@@ -112,7 +114,9 @@ func (e *exchange) send(status *reprisev1.NodeStatus) {
 			targets = append(targets, hint.Id)
 		}
 	}
-	for _, node := range targets {
+	targets = append(e.notePeers(topology), targets...)
+	slices.Sort(targets)
+	for _, node := range slices.Compact(targets) {
 		e.env.Send(actor.Addr{Node: model.NodeID(node), Port: actor.PortMonitor}, status)
 	}
 }
@@ -208,10 +212,11 @@ func (e *exchange) others(asker model.NodeID) *meshpb.NodeStatuses {
 }
 
 func (e *exchange) answer(to actor.Addr) {
-	answer := e.others(to.Node)
+	answer, unheard := e.others(to.Node), e.unheardPeers()
 	// Probing waits for other actors, which an actor must not.
 	go func() {
 		answer.Own = e.Status(context.Background())
+		answer.Own.Unheard = unheard
 		e.Mesh.Post(to, answer)
 	}()
 }

@@ -48,7 +48,7 @@ At a removal, the others erase the node's pad, and what its pads would open. So 
 - Two partners that are both lost before either is removed open each other. So does a partner that has missed the removal, until it hears.
 - The old file's blocks are overwritten, but flash and copy-on-write file systems may keep them.
 - A machine that still has `signing.key` and `NAME-api.key`, as earlier releases demanded, seals nothing, and its node deletes neither. It uses them until it is given a `NAME.keys`.
-  `remove` says so, but judges a node that is down by the others.
+  `remove` says so, and also speaks of any node that is down, since new keys are handed out in plain.
 
 ### Second reading of the sealed keys
 

@@ -96,6 +96,14 @@ While nothing that knows of a revocation reaches a journal node, its disk and it
 So the revoked ones get the same. If a majority has missed it, the same holds for `cluster lost`. Having `revoke` wait for every node would let a dead node hold it up, and would not help one that is back on an old disk.
 Lineages change nothing, since a node of the same lineage is the one that is asked.
 
+## A lone node with sealed keys
+
+A journal node that restarts while its partners are down has the same disk and inputs as one that was removed while it was stopped. Clients may never hear of a removal, so whatever makes them trust the first makes them give their tokens to the second. So it serves nobody, and the command says why.
+
+## A name that an earlier release issued offline
+
+Until its node starts, such a name is only in the folder that issued it. The cluster and an older folder are as if it had never been issued, and must then give it out.
+
 ## A frozen agent
 
 Only the agent reaches the equipment, and a frozen one sends nothing. To the grid it is the same as a dead one, so a successor gets the device in both runs or in neither. Waiting for the old window's end would not do:

@@ -8,6 +8,6 @@
 
 **Fix.** `disk.ReplacePaths` writes both files under temporary names, and only then renames them. A replaced file keeps its mode, its owner and the symbolic links to it, as it did when it was written in place. An append that fails is cut off again.
 
-**Limits.** A crash between the two renames leaves a new key beside the old certificate; running the command again mends that. The command must be able to create files in the folder that holds the key, and only root can keep another user as its owner.
+**Limits.** The command must be able to create files in the folder that holds the key, and only root can keep another user as its owner.
 
 **Tests.** `TestAFullDiskLeavesTheFolderAsItWas`, `TestARenewedKeyKeepsItsModeAndItsLink`.

@@ -114,7 +114,7 @@ func TestNoFailedReadMakesAnAncestorAHistoryOfItsOwn(t *testing.T) {
 	w.startAcceptingLoss(false)
 	w.secure()
 	w.Stop(w.Nodes()...)
-	for failing, calls := 1, 1; failing <= calls; failing++ {
+	for failing, calls := 1, 0; failing <= calls+1; failing++ {
 		kept, err := archive.OpenLineage(w.ArchiveLocation(), w.lineageInFolders())
 		w.must(err)
 		_, err = kept.Origin(t.Context())

@@ -1,0 +1,24 @@
+# Limits of providers and clients
+
+These belong with the [limits that no fix can end](limits.md).
+
+## A paused provider
+
+Whatever a provider checks, some instruction follows the last check and starts the equipment, and its whole machine can be paused between the two. Nothing of ours runs until it wakes, and that instruction may run first.
+So only the equipment can refuse a late start, by `command.deadline`. The agent gives the device no other command until that one has returned. The test is `test_a_provider_that_is_paused_after_its_last_check_starts_nothing_late`.
+
+## A backend that never answers
+
+In one run its job has ended, and in the other it still runs. Every request fails alike in both. The next command must not start in the second, so the device stays down in the first too, until its provider says which it is by a restart.
+
+## A subclass of a standard gate
+
+For a subclass of `XGate` with a definition of its own, Qiskit's `control()` returns a plain `CXGate`, and a circuit's `copy()` has a plain `XGate`. The backend gets the same circuit as from an author who meant those.
+
+## An agent that lies about its links
+
+An agent that is cut off from a leader, and one that ignores it, send the same messages. The lead must move for the first, so it moves for the second. After two moves, an agent's word rests for 8 s, and twice as long after each further one, up to two minutes.
+
+## Posting to a rationed job
+
+A caller that posts faster than a job takes must be held back, be refused, or use unbounded memory. `Post` holds it back, after 64 MiB. Another goroutine can still post to other jobs.

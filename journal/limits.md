@@ -14,13 +14,15 @@ program the same files, clocks and messages, and demand different things of it. 
 | A machine that never returns | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAMajorityGoesOnUnaidedAfterAPowerCutTakesAMachine` |
 | A false word of a loss | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAFalseWordOfALossCostsEntriesOnlyBesideAStaleDisk` |
 | The end of an absence | [Lost machines](lost-machines.md#absences) | `TestAbsentReplicaStandsInAndIsThenWaitedFor`, `TestAnAbsenceThatCannotEndNamesTheCommandThatEndsIt` |
+| A growth that nobody saw | [The census](census.md#what-goes-unnoticed) | `TestGrownLaneIsNotForkedByItsFounders`, without witnesses |
+| Clocks that are ahead at a start | [Clocks](clocks.md#what-remains) | `TestAClusterThatStartsBelievesOnlyALikelyStop` |
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
 | A missed revocation | [Running a cluster](../docs/operations.md#let-people-in) | `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
 
-The tests of one copy, replaced folders, a false word and an absence demand the limit. The others demand its opposite, and are marked as expected to fail.
+The tests of one copy, replaced folders, a false word, an absence, a growth and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
 
 ## A copy of a whole cluster
 
@@ -54,8 +56,10 @@ Nothing that the recovery wrote reaches a running node, so disks, clocks and mes
 A recovery cannot mark a copy that is offline. To wait for every worker would let a dead one stop a restart, and their folders may be copies too. A lease from the archive runs out in the first run as well.
 The proof ends when the archive, a worker or a journal node that knows of the recovery is reached, and [so does the service](bugs/replaced-folders-went-on-serving.md), though the archive is asked only every 5 s. The word of an agent, a runner or a client is not taken, since none may be able to stop a cluster.
 
-The converse holds too. A recovery that was rehearsed on copies, and one whose older folders were put back by mistake, leave the same folders, and their nodes tell the parent the same. It must stop in the second run, so a node of a rehearsal that reaches it stops it as well.
-An image from before the cluster both grew and was recovered is such a replaced folder, so a client's word does not stop it either.
+The converse holds in part. A recovery that was abandoned, and one whose older folders were put back by mistake, leave the same folders and archive. The parent must stop in the second run, so a node of the first stops it as well.
+
+**The proof does not cover two cases.** A rehearsal on copies leaves no origin in the parent's archive, so a parent that can read its archive could tell it from any recovery that wrote there. It stops all the same, since a recovery may also run without the archive, and no flag marks a rehearsal.
+And a client could bring a journal node's signed word of a recovery, as it does of a growth. It brings none, so it does not expose replaced folders, even an image from before a growth. With that word, a rehearsal's clients would stop the parent too.
 
 ## A machine that never returns
 
@@ -69,16 +73,36 @@ A machine whose [absence](lost-machines.md#absences) was saved before the stop h
 ## A false word of a loss
 
 `cluster lost` exists to tell the two runs above apart, since no node can. If it is given in the second, the nodes have the disks, messages and command of the first, where they must go on.
-They refuse it only where the runs differ: some replica hears the node, even through another, or a witness saw a commit that their logs lack. So at most about the last second is lost while a witness has run on.
+They refuse it only where the runs differ: some replica hears the node, even through another, or a witness saw a commit that their logs lack. That bounds the loss only if a worker that is a witness heard the leader to the end, and answers before the lane goes on, which does not wait for it.
+The bound is then about a second for every ten witnesses, and 5 s more if that worker has restarted. Otherwise there is none: journal nodes are told only of new terms and members.
 
 ## The end of an absence
 
 Let A be absent, and let the lane go on with A and B once some set S of other nodes has saved the end, while C is silent. In one run that happens, A falls silent, and B and all of S are put back to copies from before.
 In the other, A has been dead all along, and B and S merely restart. C and every other node see the same, if they were cut off meanwhile. The second run must serve, as that is what an absence is for. So the first loses what A and B committed.
 
-Hence, whatever the rule, an entry is lost if B and one whole set that can end an absence go back together. Asking for more witnesses only moves the bound, and makes more returns wait. The lane asks for two, on different machines.
+Hence, whatever the rule, an entry is lost if B and one whole set that can end an absence go back together. Asking for more witnesses only moves the bound, and makes more returns wait. The lane asks for two.
+They are on different machines, unless all that answer share one which has none or all of the other voters. There, that one machine's image beside B's old disk is enough.
 
-With three machines, S can only lie on B's own, once C's has failed and A's may fall silent. One image would then lose entries. So if a machine of three fails while another is absent, the lane waits for it or for `cluster lost`, even when the absent one returns.
+**This proves a trade-off, and not that the loss must be.** No rule has all three of these: B restarts unaided beside a dead A; A stands in for a failed C; and B and S may go back together. Without absences a lane would lack only the first, and if only C could end one, only the second.
+We give up the third, since it alone takes several old disks at once.
+
+With three machines and no others, only B's own can hold a part of S that counts, since C's has failed and A's falls silent with A. One image would then lose entries. So if a machine of three fails while another is absent, the lane waits for it or for `cluster lost`, even when the absent one returns.
+
+## A growth that nobody saw
+
+In one run, three replicas and the workers restart after a power cut. In the other, one replica and the workers go down, and are removed. The lane grows to five, the other two disks are put back, and the same nodes start, out of reach of all others.
+If no file of theirs names the newcomers, the runs are the same. The first must serve, so the second forks.
+
+If their files name the newcomers as drained, it is a trade-off: to wait for those would make each power cut after two repairs need an operator. So [most workers may answer for them](bugs/a-lane-that-grew-onto-drained-nodes-forked.md).
+A fork then needs that many workers to have missed the growth or been rolled back, besides the old disks and the replica that missed it. Of three workers that is all, or two if a voter is silent at the start.
+
+For the same reason, an even lane that loses a replica in a power cut waits if a learner or an undrained spare is silent too. That may have become a fifth voter, beside which two disks may be old.
+
+## Clocks that are ahead at a start
+
+In one run, a cluster is founded, or starts after a stop, at the time that all its clocks show. In the other that happens earlier, and all clocks are ahead by the difference. Nothing else tells the time across a reboot, so both get the same dates.
+Up to what length of a stop the clocks are believed is a choice. So is the 1% at which logical time then comes back: it cannot go back, and every timer and window stretches by as much as it slows.
 
 ## Two clocks
 

@@ -14,4 +14,4 @@ Leaders tell witnesses how many of them run. No lane grows onto a node that was 
 
 **Cost.** If a power cut also takes or empties workers, two dead drained nodes that were never removed need `cluster lost`. For an even lane that loses a replica then, one is enough.
 
-**Limit.** [Workers that have all missed the growth](../census.md#what-goes-unnoticed) cannot tell of it.
+**Limit.** [Workers that have all missed the growth](../limits.md#a-growth-that-nobody-saw) cannot tell of it.

@@ -6,6 +6,6 @@
 
 **Fix.** `reprise run` returns only once the status agrees, within the 3 s that it already allowed for its last message.
 
-**Limit.** If hashes lag for longer, a status still shows the earlier state. Waiting for them without bound would make `status` hang while a lane is down.
+**Limit.** If [the job's own log](a-neighbour-kept-an-interrupted-script-running.md) lags for longer, a status still shows the earlier state. Waiting for it without bound would make `status` hang while a lane is down.
 
 **Test.** The same, unchanged. The failure was not reproduced.

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/replay/debugger"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -82,14 +83,15 @@ func (g *Gateway) lookAtScript(ctx context.Context, id uint64) error {
 	}
 	brief, stop := context.WithTimeout(ctx, presentWait)
 	defer stop()
-	head, err := g.history.Await(brief, model.Epoch(present.Epoch)+1)
+	own := g.historyOf(found.Jobs[0])
+	head, err := own.Await(brief, model.Epoch(present.Epoch)+1)
 	if err != nil {
-		if head, err = g.history.Head(ctx); err != nil {
+		if head, err = own.Head(ctx); err != nil {
 			return err
 		}
 	}
 	last, _ := g.scripts.known.Get(id)
-	state, err := g.debugger().ScriptState(ctx, found.Jobs[0], last.through, head.Chained)
+	state, err := debugger.NewSession(own, g.records.logs, nil).ScriptState(ctx, found.Jobs[0], last.through, head.Chained)
 	if err != nil {
 		return err
 	}

@@ -131,7 +131,7 @@ func matcherOf(what string, request *reprisev1.WhyRequest) (matcher, error) {
 func (s *Session) eachBlock(ctx context.Context, job *reprisev1.Job, from, through model.Epoch, wanted matcher, yield func(spot, []byte) error) error {
 	reached := from - 1
 	request := &reprisev1.LogsRequest{Job: job.Id, FromEpoch: uint64(from), ThroughEpoch: uint64(through)}
-	query := records.Query{Request: request, Job: job, Blocks: wanted.filter, Probe: wanted.probe, Raw: func(d model.CellDigest, block []byte) error {
+	query := records.Query{Request: request, Job: job, Source: s.src, Blocks: wanted.filter, Probe: wanted.probe, Raw: func(d model.CellDigest, block []byte) error {
 		return yield(spot{job: job, cell: d.Cell}.at(d.Epoch, 0), block)
 	}}
 	return s.logs.Stream(ctx, query, func(response *reprisev1.LogsResponse) error {

@@ -1,0 +1,23 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+func TestASilentScriptReadsInterruptedWhileANeighbourHoldsUpTheChain(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	c.errands.Lock()
+	defer c.errands.Unlock()
+	job := must(c.operator.Submit(ctx, must(record.Submission(record.Manifest{Format: record.Version, Main: "fit.py"}, &reprisev1.JobSpec{}))))
+	stuck := submit(t, c.operator, "def main(args):\n    mix(1, 2000000)\n")
+
+	eventually(t, "the script to read as interrupted", func() bool { return must(c.operator.Job(ctx, job.Id)).ShownState == record.Interrupted })
+	if epoch := call(t, c.operator, client.API.GetCluster, &reprisev1.GetClusterRequest{}).VerifiedEpoch; epoch >= stuck.StartEpoch {
+		t.Fatalf("the chain went on to epoch %d", epoch)
+	}
+}

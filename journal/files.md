@@ -61,7 +61,7 @@ A save is matched by its name and not its hash, because formats such as ZIP carr
 ## Limits
 
 - Claims are deleted when their job [expires](horizon.md), which needs an archive. Without one, `files_mib` only fills.
-- A script that dies between a save and its entry leaves its job a claim that the log does not name, until the job expires.
+- A script that dies within a save can leave its job a claim that the log does not name, until the job expires.
 - A submitted job holds its runner's cores while its inputs arrive.
 - A job of format 1 resumes and reruns, but its files are in its log, so only `rerun --unpack` fetches them.
 - A node walks all its claims each second.

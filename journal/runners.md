@@ -69,5 +69,5 @@ On three cores of a busy machine, a script's first line ran 0.55 to 0.73 s after
 | Without a sandbox, a process that had left its group outlived a killed runner | The group's leader ends it. |
 | A misspelt `--env` waited for ever, while `submit` called it running | `submit` refuses it, unless `--await-runner` says that another runner will come. |
 
-Still open: memory that the kernel holds (pipes, sockets) and a script's entries and outcomes in its runner are not counted. A script that waits for a whole runner keeps later ones off its idle cores.
+Still open: a script that waits for a whole runner keeps later ones off its idle cores.
 The test of unknown fields in a spec is stricter than the one that it replaced. The test of tokens had stopped seeing a caller's job, and sees it again.

@@ -111,10 +111,14 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	last := &effects[len(effects)-1]
 	last.Log = append(last.Log, [2]any{record.EntryName, entry})
 	a.link.post(effects...)
+	a.playback.weight.Add(entry.Weight())
 	if a.options.Hosted.Progress != nil {
 		a.options.Hosted.Progress()
 	}
-	return answer, nil
+	if entry.Output() != nil { // The job has an output only once its log names it.
+		_, err = a.link.confirm(ctx, message{})
+	}
+	return answer, err
 }
 
 // store gives an entry its answer, and the job the files that the entry names.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -63,6 +64,8 @@ type batches struct {
 	shrunk  chan struct{}
 	// heardAt is when the latest reply came.
 	heardAt time.Time
+	// weight is the bytes of all replies.
+	weight atomic.Int64
 }
 
 func newBatches() *batches {
@@ -98,6 +101,7 @@ func (s *batches) add(tag int64, reply string) {
 	if b == nil {
 		return
 	}
+	s.weight.Add(int64(len(reply)))
 	if b.add(reply); b.complete && s.running[tag] != nil {
 		delete(s.running, tag)
 		close(s.shrunk)

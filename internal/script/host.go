@@ -178,6 +178,7 @@ func (h *host) run(ctx context.Context, python *process.Python, manifest *record
 	ending, err := python.Run(ctx, process.Script{
 		Path: filepath.Join(at.folder, manifest.Main), Dir: at.working, Args: manifest.Args, Threads: manifest.Threads, Sandbox: h.options.Sandbox, Secrets: h.options.Secrets,
 		Setting: h.setting(), Isolation: h.options.Hosted.isolation(), MemoryMiB: h.options.Hosted.MemoryMiB, Cores: h.options.Hosted.Cores,
+		RecordBytes: func() int64 { return h.playback.weight.Load() + h.batches.weight.Load() },
 	}, h)
 	h.mu.Lock()
 	if ending.Signal != 0 && h.exits == 128+int(ending.Signal) {

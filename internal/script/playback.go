@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -82,6 +83,8 @@ type playback struct {
 	beyond    map[string]bool
 	// diedOf has the earlier entries' lastFailures.
 	diedOf map[record.Place]bool
+	// weight is that of all incarnations' entries. Only a resume holds them, but it must fit wherever the script did.
+	weight atomic.Int64
 }
 
 func newPlayback(earlier []record.Entry) *playback {
@@ -93,6 +96,7 @@ func newPlayback(earlier []record.Entry) *playback {
 	}
 	for i := range earlier {
 		e := &earlier[i]
+		p.weight.Add(e.Weight())
 		p.entries[e.Place], p.unplayed[e.Place], p.ends[e.Strand] = e, true, max(p.ends[e.Strand], e.Position+1)
 		for _, strand := range lineage(e.Strand) {
 			p.within[strand] = append(p.within[strand], e)

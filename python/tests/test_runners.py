@@ -52,6 +52,40 @@ os.posix_fallocate(ctypes.CDLL(None).memfd_create(b"x", 0), 0, 200 << 20)
 time.sleep(30)
 """
 
+PIPING = """
+import fcntl, os, time
+for _ in range(40):
+    fcntl.fcntl(end := os.pipe()[1], fcntl.F_SETPIPE_SZ, 1 << 20)
+    os.write(end, bytes(1 << 20))
+time.sleep(30)
+"""
+
+SENDING = """
+import socket, time
+for end, _ in (pairs := [socket.socketpair() for _ in range(400)]):
+    end.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+time.sleep(30)
+"""
+
+# It takes 47 MiB.
+NEARLY_FULL = """
+import reprise, time
+session = reprise.connect().session("analog")
+held = b"x" * ((47 << 20) - 1024 * int(open("/proc/self/status").read().split("RssAnon:")[1].split()[0]))
+"""
+
+EMITTING = """
+for _ in range(4000):
+    reprise.emit("text", "x" * 2000)
+time.sleep(5)
+"""
+
+MEASURING = """
+for _ in range(22):
+    session.submit([reprise.Command({"omega": [0], "duration": 0.1}, shots=1, label="x" * 500_000)]).result()
+time.sleep(5)
+"""
+
 ASKING = """
 import os, socket, time
 host = socket.socket(socket.AF_UNIX)
@@ -175,6 +209,10 @@ for method, request in [
         (WRITING, {"memory": 150}, "memory limit"),
         pytest.param(HIDING, {"memory": 150}, "memory limit", id="hiding"),
         pytest.param(UNMAPPED, {"memory": 150}, "memory limit", id="unmapped"),
+        pytest.param(PIPING, {"memory": 55}, "memory limit", id="piping"),
+        pytest.param(SENDING, {"memory": 55}, "memory limit", id="sending"),
+        pytest.param(NEARLY_FULL + EMITTING, {"memory": 55}, "memory limit", id="emitting"),
+        pytest.param(NEARLY_FULL + MEASURING, {"memory": 55}, "memory limit", id="measuring"),
         (ASKING, {"memory": 150}, "memory limit"),
         ("import os\nos.posix_fallocate(os.open('x', os.O_CREAT | 1), 0, 200 << 20)", {"memory": 150}, "No space"),
         ("import time\ntime.sleep(600)", {"time": 1}, "time limit of 1s"),
@@ -187,6 +225,11 @@ for method, request in [
 def test_a_script_that_cannot_finish_fails_and_says_why(submit, source, options, error):
     status = submit(source, **options).wait(PATIENCE_S)
     assert status.state == "failed" and error in status.error
+
+
+def test_empty_pipes_and_sockets_take_none_of_a_scripts_memory(submit):
+    source = "import os, socket, time\nheld = [(os.pipe(), socket.socketpair()) for _ in range(240)]\ntime.sleep(1)"
+    assert submit(source, memory=55).wait(PATIENCE_S).state == "succeeded"
 
 
 @pytest.mark.parametrize("needs", [{"cores": 9999}, {"memory": "99T"}, {"env": "misspelt"}])

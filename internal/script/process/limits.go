@@ -46,7 +46,7 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		if held := pace.hold(last); held || !stopped {
 			stoppedFor = 0
 		}
-		files, left := s.scratchKilobytes(all)+memoryFilesKilobytes(all), s.MemoryMiB<<10-asked.bytes.Load()>>10
+		files, left := s.scratchKilobytes(all)+descriptorsKilobytes(all), s.MemoryMiB<<10-(asked.bytes.Load()+s.recordBytes())>>10
 		if resident += files; resident > left {
 			// This is slower to read, but counts a page once however many processes share it, and none that the kernel can read again from a file.
 			resident, _ = kilobytes(all, "smaps_rollup", "Pss_Anon:")
@@ -57,11 +57,19 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		case len(all) > maxProcesses:
 			return Exceeded(fmt.Sprintf("the script passed the limit of %d processes", maxProcesses))
 		case resident > left:
-			return Exceeded(fmt.Sprintf("the script passed its memory limit of %d MiB, with %d MiB of files; submit it with a higher --memory", s.MemoryMiB, files>>10))
+			return Exceeded(fmt.Sprintf("the script passed its memory limit of %d MiB, with %d MiB of files and %d MiB of requests and outcomes; submit it with a higher --memory",
+				s.MemoryMiB, files>>10, s.recordBytes()>>20))
 		case time.Duration(stoppedFor)*watchEvery > longestStop:
 			return errors.New("its script was stopped by a signal")
 		}
 	}
+}
+
+func (s *Script) recordBytes() int64 {
+	if s.RecordBytes == nil {
+		return 0
+	}
+	return s.RecordBytes()
 }
 
 // look is what /proc said of a family.
@@ -131,23 +139,6 @@ func liveThread(pid string) string {
 		}
 	}
 	return pid
-}
-
-// memoryFilesKilobytes sums the files of memfd_create that some processes have open, which lie in no folder and need not be mapped.
-func memoryFilesKilobytes(processes []string) (sum int64) {
-	seen := map[uint64]bool{}
-	for _, pid := range processes {
-		folder := filepath.Join("/proc", liveThread(pid), "fd")
-		open, _ := os.ReadDir(folder) // It may have ended.
-		for _, each := range open {
-			var file syscall.Stat_t
-			link := filepath.Join(folder, each.Name())
-			if target, _ := os.Readlink(link); strings.HasPrefix(target, "/memfd:") && syscall.Stat(link, &file) == nil && !seen[file.Ino] {
-				sum, seen[file.Ino] = sum+file.Blocks/2, true
-			}
-		}
-	}
-	return sum
 }
 
 // ofStatus has the field of a process's status that bounds each other.

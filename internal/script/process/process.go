@@ -31,8 +31,10 @@ type Script struct {
 	Secrets []string
 	// Isolation, if set, is the sandbox of a runner.
 	Isolation *Isolation
-	// MemoryMiB, unless it is 0, bounds its processes, scratch files and open requests together, and no process outlives it. Past that, the error is Exceeded.
+	// MemoryMiB, unless it is 0, bounds its processes, scratch files, pipes, open requests and RecordBytes together, and no process outlives it. Past that, the error is Exceeded.
 	MemoryMiB int64
+	// RecordBytes, if set, says how much of the host's memory the script's record needs.
+	RecordBytes func() int64
 	// Cores, with MemoryMiB, is how much processor time they get each second.
 	Cores int
 }

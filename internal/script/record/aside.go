@@ -12,6 +12,8 @@ const (
 	heldBytes, shortAnswer = 16 << 20, 512
 	// That leaves sparedBytes of its disk free.
 	sparedBytes = 1 << 30
+	// An entry takes about entryBytes beside its texts, with its places in a resume's indexes.
+	entryBytes = 512
 )
 
 // aside keeps a long record's answers out of memory, which a runner shares between researchers. Its file has no name, and the collector closes it.
@@ -23,7 +25,7 @@ type aside struct {
 // take moves an entry's answer to the file. One that the disk will not take stays, and so does a refusal.
 func (a *aside) take(e *Entry) {
 	size := int64(len(e.Answer))
-	if a == nil || e.Op != OpStep && e.Op != OpCall && e.Op != OpReceive || strings.HasPrefix(e.Answer, `{"refused":`) {
+	if a == nil || !e.mayGoAside() {
 		return
 	} else if a.held += size; a.held <= heldBytes || size <= shortAnswer || !a.hasRoom() {
 		return
@@ -32,6 +34,19 @@ func (a *aside) take(e *Entry) {
 		e.Answer, e.aside = "", io.NewSectionReader(a.file, a.size, size)
 		a.size += size
 	}
+}
+
+func (e *Entry) mayGoAside() bool {
+	return (e.Op == OpStep || e.Op == OpCall || e.Op == OpReceive) && !strings.HasPrefix(e.Answer, `{"refused":`)
+}
+
+// Weight is about how many bytes of memory the entry takes in a long record that has been read.
+func (e *Entry) Weight() int64 {
+	answer := len(e.Answer)
+	if e.aside != nil || answer > shortAnswer && e.mayGoAside() {
+		answer = 0
+	}
+	return int64(entryBytes + len(e.Strand) + len(e.Op) + len(e.Ask) + len(e.Hash) + len(e.Line) + answer)
 }
 
 func (a *aside) hasRoom() bool {

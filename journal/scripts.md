@@ -35,7 +35,7 @@ and each module's seeds are counted apart, because a library may start a thread 
 
 Labels are not compared, and the script gets its present ones back. Qiskit numbers unnamed circuits by a global counter, which threads and skipped steps shift.
 
-Threads that share a queue can swap items. If one asks for commands that another's record has, it waits a minute for the other to claim them, and otherwise stops.
+Threads that share a list can swap items, which [a queue's](bugs/threads-that-shared-a-queue-could-not-resume.md) do not. If one asks for commands that another's record has, it waits a minute for the other to claim them, and otherwise stops.
 
 ## Output
 
@@ -78,7 +78,7 @@ Its log, its last run and a rerun had the same 600 lines.
 | A step's arguments that are not plain data | [A stale result](bugs/a-step-gave-the-result-of-other-arguments.md), now fixed. `rerun --program` computes every step again. |
 | A dead script's long batch; a rejected question | The first kept its device, and the second waited for ever. Both are fixed. |
 | Two resumes at once, after a crash inside 1,500 commands, with sessions in steps and polls of `done()` | Each of 1,536 commands ran once, and the log equals a rerun. |
-| Threads that share a queue | The resume stops at the first swapped item, and pays nothing. Only a continuation gets on, and that runs commands again. |
+| Threads that share a list | The resume stops at the first swapped item, and pays nothing. Only a continuation gets on, and that runs commands again. |
 | A BOM, CRLF, odd names, output that is not UTF-8, a binary outside the checkout | All work. Names and arguments that are not UTF-8 are refused at once. |
 
 The crash test had come to accept `outcome_unknown` after a pause, which hid the first row; it no longer does. A real Python 3.11 is a stricter test of endings than an imitation of it.

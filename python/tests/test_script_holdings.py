@@ -1,7 +1,5 @@
 """Watching a script must not change what it does."""
 
-import pytest
-
 
 def test_a_step_leaves_dicts_as_plain_python_does(scripts):
     first, last = scripts.to_the_end("""
@@ -60,7 +58,6 @@ def test_a_moved_job_skips_a_step_that_is_given_its_own_path(scripts):
     assert first.lines == scripts.resume(first.job).lines != []
 
 
-@pytest.mark.known_bug('register name "q0" already exists')
 def test_a_register_gets_another_name_than_a_skipped_steps(scripts):
     runs = scripts.to_the_end("""
         from qiskit import QuantumCircuit, QuantumRegister

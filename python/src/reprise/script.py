@@ -11,7 +11,7 @@ from types import FunctionType
 from typing import Any, ParamSpec, TypeVar, cast
 
 from ._amending import Tags, tagging
-from ._script import host, mapping, steps
+from ._script import host, mapping, moves, steps
 from ._script.strands import MAIN, here
 from ._wire import MAX_PAYLOAD_BYTES, Seconds, decode_payload, encode_json, seconds_of
 from .outputs import drafted, flush_writers, write_value
@@ -33,7 +33,7 @@ def _plain(value: object) -> object:
         raise ValueError(f"a value of {size:,} bytes is over the limit of {_MAX_VALUE_BYTES:,}; split it")
     plain = decode_payload({"json": text})
     host.check_fits(plain)
-    return plain
+    return moves.as_recorded(plain)
 
 
 def emit(name: str, value: object) -> None:

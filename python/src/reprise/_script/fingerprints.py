@@ -20,6 +20,7 @@ _MAX_DEPTH, _MAX_COPIED_BYTES = 12, 1 << 20
 
 
 def fingerprint(value: Any, of_text: Callable[[str], str] | None = None, within: tuple[int, ...] = ()) -> bytes:
+    """``of_text`` is for a step's arguments. Their arrays count only by shape, as parts of one may be unset."""
     parts = [type(value).__qualname__.encode()]
     if isinstance(value, bytes | bytearray):
         parts.append(bytes(value))
@@ -27,8 +28,12 @@ def fingerprint(value: Any, of_text: Callable[[str], str] | None = None, within:
         parts.append(hex(value).encode())
     elif isinstance(value, float | complex | str):
         parts.append(ascii(of_text(value) if of_text and isinstance(value, str) else value).encode())
+    elif of_text and isinstance(value, PurePath) and value.is_absolute():
+        parts.append(ascii(of_text(str(value))).encode())
     elif type(value).__module__ == "numpy" and hasattr(value, "dtype") and not value.dtype.hasobject:
         parts.append(f"{value.dtype.str} {value.shape}".encode())
+        if of_text and value.ndim:
+            return hashlib.sha256(b"\0".join(parts)).digest()
         if value.nbytes > _MAX_COPIED_BYTES:
             whole = hashlib.sha256(b"\0".join([*parts, b""]))
             whole.update(sys.modules["numpy"].ascontiguousarray(value).view("u1"))

@@ -100,6 +100,11 @@ def ask(op: str, what: object = None, place: tuple[str, int] | None = None, **fi
     """Makes the strand's next request. It is the recorded one if ``what`` is the same; the ``fields`` may differ."""
     for call in before_asking:
         call()
+    return ask_now(op, what, place, **fields)
+
+
+def ask_now(op: str, what: object, place: tuple[str, int] | None, **fields: Any) -> Asked:
+    """Is for those that ``ask`` calls first."""
     name, position = place or (strand().name, strand().next("request"))
     text = "" if what is None else encode_json(what, allow_nan=True)
     identity: Json = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}

@@ -4,8 +4,15 @@ A generator's copy would repeat its numbers, and a parameter has another id in e
 """
 
 import pickle
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from pathlib import PosixPath, PurePosixPath
 from typing import IO, Any
+
+from . import moves
+from .contents import portable
+
+# It begins the id of a text that is a path in the script's folders.
+_PATH = "\0"
 
 
 def _shared(key: str) -> Any:
@@ -23,13 +30,23 @@ class Pickler(pickle.Pickler):
         """The keys of the generators that the result holds."""
         self._object_keys = {id(each): key for key, each in objects.items() if id(each) not in self._keys}
         self.shared: set[str] = set()
+        self.has_paths = False
+        self.unmet: set[str] = set()
+        """Loses each text that the result holds."""
 
     def persistent_id(self, value: Any) -> str | None:
+        if type(value) is str:
+            self.unmet.discard(value)
+            if portable(value) is not value:
+                self.has_paths = True
+                return f"{_PATH}{len(moves.existing(value))} {value}"
         if key := self._object_keys.get(id(value)):
             self.shared.add(key)
         return key
 
     def reducer_override(self, value: Any) -> Any:
+        if type(value) in (PosixPath, PurePosixPath):
+            return type(value), (str(value),)
         if type(value) in self._symbol_types and value in self._symbols:
             return _shared, (self._symbols[value],)
         if (key := self._keys.get(id(value))) is None:
@@ -39,12 +56,16 @@ class Pickler(pickle.Pickler):
 
 
 class Unpickler(pickle.Unpickler):
-    def __init__(self, file: IO[bytes], shared: Mapping[str, Any]) -> None:
+    def __init__(self, file: IO[bytes], shared: Mapping[str, Any], homes: Sequence[str]) -> None:
+        """The result was saved by a script in those ``homes``."""
         super().__init__(file)
-        self._shared = shared
+        self._shared, self._homes = shared, homes
 
     def persistent_load(self, key: str) -> Any:
-        return self._shared[key]
+        if not key.startswith(_PATH):
+            return self._shared[key]
+        existed, _, path = key.removeprefix(_PATH).partition(" ")
+        return moves.moved(path, int(existed), self._homes)
 
     def find_class(self, module: str, name: str) -> Any:
         if (module, name) == (__name__, _shared.__name__):

@@ -7,14 +7,15 @@ import sys
 import tempfile
 import threading
 import traceback
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections import Counter
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from io import BytesIO
 from typing import IO, Any
 
 from .._wire import Json
-from . import changes, format2, generators, handles, host, outside, results, writes
-from .contents import portable
+from . import changes, counters, format2, generators, handles, host, outside, results, writes
+from .contents import homes, portable
 from .fingerprints import fingerprint
 from .output import printing_as
 from .reach import ARGUMENT, Reach
@@ -59,6 +60,8 @@ class _Call:
       for those of its arguments, and ``chance`` for all;
     - ``holds``, the keys of the generators that are in its result;
     - ``shares``, the keys of the script's objects that are in its result;
+    - ``homes``, the script's folders, if its result has paths in them;
+    - ``counted``, how far it moved Qiskit's counters, and from where, if its result has ``names`` that they gave;
     - ``wrote``, its changes of files;
     - ``used``, what it took from a helper's machine, and what its ``caches`` held there;
     - ``strand``, its own, if it raised an exception;
@@ -70,11 +73,12 @@ class _Call:
         strand, self.name = host.strand(), getattr(function, "__name__", type(function).__name__)
         self._function, self._args, self._keywords = function, args, keywords
         self._place, self._strand = (strand.name, strand.next("request")), strand.child(self.name)
-        self._what = {"step": self.name, "arguments": fingerprint((args, keywords), portable).hex()}
+        self._what = {"step": self.name, "arguments": fingerprint((args, keywords), _without_folder).hex()}
         self._reach = Reach(function, args, keywords)
         self._generators = generators.of_libraries() | self._reach.generators
         self._given = self._chance(key for key in self._generators if key.startswith(ARGUMENT))
         self._objects = changes.mutables(self._reach, "")
+        self._counts = counters.now()
 
     def ask(self, **fields: Any) -> host.Asked:
         return host.ask("step", self._what, self._place, name=self._strand, **fields)
@@ -119,6 +123,8 @@ class _Call:
             return difference
         if self._chance(sorted({*self._reach.generators, *saved.get("drew", ())})) != saved.get("chance", ""):
             return "its generators differ"
+        if "names" in saved and saved["names"] != counters.of_registers(self._counts):
+            return "its registers have no names of their own"
         if names := _changes(saved.get("caches", {}), self._reach.caches):
             return f"{_named(names)} differs"
         if name := writes.lacking(saved.get("wrote", ())):
@@ -137,13 +143,15 @@ class _Call:
     def take(self, saved: host.Asked, *, has_run: bool = False) -> Any:
         if not self._objects.keys() >= set(saved.answer.get("shares", ())):
             self._objects |= changes.mutables(self._reach.again(), _STORED)
-        if saved.stored is None:
-            result, states, kept = self._load(BytesIO(base64.b64decode(saved.answer["value"])))
-        else:
-            with host.fetched(saved) as file:
-                result, states, kept = self._load(file)
-        if not has_run:
-            writes.restore(saved.answer.get("wrote", ()), kept)
+        with host.fetched(saved) if saved.stored else BytesIO(base64.b64decode(saved.answer["value"])) as file:
+            result, states, kept = self._load(file)
+            if not has_run:
+                writes.restore(saved.answer.get("wrote", ()), kept)
+            if saved.answer.get("homes", homes) != homes:  # Where a path leads depends on the files that are back.
+                del result
+                file.seek(0)
+                result = self._load(file, saved.answer["homes"])[0]
+        counters.advance_to(self._counts + Counter(saved.answer.get("counted", {})))
         for key, state in states.items():
             generators.restore(self._generators[key], state)
         if lines := saved.answer.get("raised"):
@@ -228,6 +236,7 @@ class _Call:
         with tempfile.SpooledTemporaryFile(_MAX_INLINE_BYTES) as file:
             try:
                 pickler = results.Pickler(file, self._generators, self._reach.symbols, self._objects)
+                pickler.unmet |= (names := counters.registers_between(self._counts, counts := counters.now()))
                 pickler.dump((held.pop(), *effects))
             except (pickle.PicklingError, TypeError, AttributeError) as error:
                 advice = "return what pickle takes"
@@ -236,6 +245,12 @@ class _Call:
                 answer |= {"holds": sorted(pickler.named)}
             if pickler.shared:
                 answer |= {"shares": sorted(pickler.shared)}
+            if pickler.has_paths:
+                answer |= {"homes": homes}
+            if counts != self._counts:
+                answer |= {"counted": dict(counts - self._counts)}
+            if pickler.unmet != names:
+                answer |= {"names": counters.of_registers(self._counts)}
             del pickler
             size = file.tell()
             file.flush()
@@ -249,9 +264,17 @@ class _Call:
             file.seek(0)
             return self._load(file)[0]
 
-    def _load(self, file: IO[bytes]) -> Any:
+    def _load(self, file: IO[bytes], old_homes: Sequence[str] = ()) -> Any:
         symbols = {key: each for each, key in self._reach.symbols.items()}
-        return results.Unpickler(file, self._generators | symbols | self._objects).load()
+        return results.Unpickler(file, self._generators | symbols | self._objects, old_homes).load()
+
+
+def _without_folder(text: str) -> str:
+    """A whole path may or may not follow the script to another folder. Reach compares all of it."""
+    if not text.startswith("/"):
+        return text
+    name = portable(text).rpartition("/")[2]
+    return "/" + name * ("." in name)
 
 
 def _is_child() -> bool:

@@ -46,15 +46,19 @@ class _Here(threading.local):
 
 
 here = _Here()
+running: set[str | None] = set()
+"""Has the strands that this process is in, but for its first."""
 
 
 @contextmanager
 def entered(name: str | None, line: str = "", *, is_task: bool = False) -> Iterator[None]:
     outer = here.strand
     here.strand = Strand(name, line, is_task=is_task) if name else outer
+    running.add(name)
     try:
         yield
     finally:
+        running.discard(name)
         here.strand = outer
 
 

@@ -23,6 +23,7 @@ from . import (
     listing,
     output,
     outside,
+    queues,
     switches,
     transpiling,
     workers,
@@ -234,6 +235,7 @@ def install() -> None:
         compiled.install()
         listing.install()
         outside.install()
+        queues.install()
         switches.install()
         when_imported("asyncio", _change_asyncio)
         when_imported("asyncio.base_events", lambda module: wrap(module.BaseEventLoop, "create_task", _create_task))

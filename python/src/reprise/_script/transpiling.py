@@ -5,7 +5,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from . import host
+from . import counters, host
 from .chance import small_seed, with_seed
 from .hooks import when_imported, wrap
 
@@ -44,6 +44,8 @@ def _seed(make: Callable[..., None], config: Any, *args: Any, **keywords: Any) -
 
 
 def _change(qiskit: Any) -> None:
+    if host.FORMAT >= 3:
+        counters.install()
     wrap(qiskit.transpiler.PassManagerConfig, "__init__", _seed)
     if synthesis := getattr(qiskit.transpiler.passes, "TwoQubitPeepholeOptimization", None):
         wrap(synthesis, "__init__", _narrow)

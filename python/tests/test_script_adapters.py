@@ -28,6 +28,9 @@ def test_a_resume_and_a_rerun_repeat_without_device_time(scripts, client, cluste
     first, _ = scripts.to_the_end(source)
     job = client.job(first.job)
     assert len(first.lines) == 2 and job.output().splitlines() == first.lines
-    assert sum(max(map(len, each.request["inputs"].values())) for each in job.commands() if not each.error) <= rows
+    commands = list(job.commands())
+    finished = sum(max(map(len, each.request["inputs"].values())) for each in commands if not each.error)
+    kept_from_failures = sum(len(each.streamed) for each in commands if each.error)
+    assert rows - kept_from_failures <= finished <= rows
     again = job.rerun()
     assert (again.state, again.output.splitlines()) == ("succeeded", first.lines) and not again.differs

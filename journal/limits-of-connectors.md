@@ -1,24 +1,33 @@
 # Limits of providers and clients
 
-These belong with the [limits that no fix can end](limits.md).
+The first three belong with the [limits that no fix can end](limits.md). The last two are choices of design, and so are known issues. A second reader (a model) tried to break each.
 
 ## A paused provider
 
 Whatever a provider checks, some instruction follows the last check and starts the equipment, and its whole machine can be paused between the two. Nothing of ours runs until it wakes, and that instruction may run first.
-So only the equipment can refuse a late start, by `command.deadline`. The agent gives the device no other command until that one has returned. The test is `test_a_provider_that_is_paused_after_its_last_check_starts_nothing_late`.
+So only the equipment can refuse a late start, by `command.deadline`. That agent gives the device no other command until that one has returned, but [a successor on another machine does](limits.md#a-frozen-agent). The test is `test_a_provider_that_is_paused_after_its_last_check_starts_nothing_late`.
 
 ## A backend that never answers
 
 In one run its job has ended, and in the other it still runs. Every request fails alike in both. The next command must not start in the second, so the device stays down in the first too, until its provider says which it is by a restart.
 
+**The proof does not cover two cases.** The kit asks only for the job's state, so the device also stays down if just that request fails, and the result could be fetched.
+And the kit keeps no note of the job, so a restart after a crash frees the device too, though nobody has looked.
+
 ## A subclass of a standard gate
 
 For a subclass of `XGate` with a definition of its own, Qiskit's `control()` returns a plain `CXGate`, and a circuit's `copy()` has a plain `XGate`. The backend gets the same circuit as from an author who meant those.
 
+The proof does not cover a circuit that was never copied, which still has the subclass. That runs as `XGate` too, as it does in Qiskit's own `Statevector` and in Aer.
+
 ## An agent that lies about its links
 
-An agent that is cut off from a leader, and one that ignores it, send the same messages. The lead must move for the first, so it moves for the second. After two moves, an agent's word rests for 8 s, and twice as long after each further one, up to two minutes.
+An agent that is cut off from a leader, and one that ignores it, send the same messages. So the lead moves for both or for neither. After two moves, each agent's word rests for 8 s, and twice as long after each further one, up to two minutes.
+
+**This is no limit.** The first must be served, but a follower could pass its messages on, and then the lead would move for neither. That is not built.
 
 ## Posting to a rationed job
 
 A caller that posts faster than a job takes must be held back, be refused, or use unbounded memory. `Post` holds it back, after 64 MiB. Another goroutine can still post to other jobs.
+
+**This proves only that one of the three must happen.** A refusal would leave the same goroutine free to post to healthy jobs. `Post` offers none, and takes no context.

@@ -84,24 +84,27 @@ In the other, A has been dead all along, and B and S merely restart. C and every
 Hence, whatever the rule, an entry is lost if B and one whole set that can end an absence go back together. Asking for more witnesses only moves the bound, and makes more returns wait. The lane asks for two.
 They are on different machines, unless all that answer share one which has none or all of the other voters. There, that one machine's image beside B's old disk is enough.
 
-**This proves a trade-off, and not that the loss must be.** No rule has all three of these: B restarts unaided beside a dead A; A stands in for a failed C; and B and S may go back together. Without absences a lane would lack only the first, and if only C could end one, only the second.
-We give up the third, since it alone takes several old disks at once.
+**This proves a trade-off, and not that the loss must be.** No rule has all three of these: B restarts unaided beside a dead A; A stands in for a failed C; and B and any witnesses may go back together. Without absences a lane would lack only the first, and if only C could end one, only the second.
+We give up the third, since it alone takes several old disks at once. Only one of those is a replica's, so the loss lies within the specification's fault model.
 
 With three machines and no others, only B's own can hold a part of S that counts, since C's has failed and A's falls silent with A. One image would then lose entries. So if a machine of three fails while another is absent, the lane waits for it or for `cluster lost`, even when the absent one returns.
 
 ## A growth that nobody saw
 
 In one run, three replicas and the workers restart after a power cut. In the other, one replica and the workers go down, and are removed. The lane grows to five, the other two disks are put back, and the same nodes start, out of reach of all others.
-If no file of theirs names the newcomers, the runs are the same. The first must serve, so the second forks.
+If no file of theirs names the newcomers, the runs are the same. The first must serve, so the second forks, though only two of its five replicas have old disks.
 
 If their files name the newcomers as drained, it is a trade-off: to wait for those would make each power cut after two repairs need an operator. So [most workers may answer for them](bugs/a-lane-that-grew-onto-drained-nodes-forked.md).
 A fork then needs that many workers to have missed the growth or been rolled back, besides the old disks and the replica that missed it. Of three workers that is all, or two if a voter is silent at the start.
+A worker that was removed while it was down has missed it with a sound disk. And a start does without one silent node of any kind once a worker answers, so files that name just one newcomer are no safer. **The proof covers no case in which a newcomer is named.**
 
 For the same reason, an even lane that loses a replica in a power cut waits if a learner or an undrained spare is silent too. That may have become a fifth voter, beside which two disks may be old.
 
 ## Clocks that are ahead at a start
 
-In one run, a cluster is founded, or starts after a stop, at the time that all its clocks show. In the other that happens earlier, and all clocks are ahead by the difference. Nothing else tells the time across a reboot, so both get the same dates.
+In one run, a cluster is founded, or starts after a stop, at the time that all its clocks show. In the other that happens earlier, and all clocks are ahead by the difference. Nothing but a clock tells the time across a reboot, so both get the same dates.
+
+**The proof needs every clock to be wrong, but a majority of lane 0's is enough.** Workers' and agents' clocks only break a tie, and a founding does not compare the operator's.
 Up to what length of a stop the clocks are believed is a choice. So is the 1% at which logical time then comes back: it cannot go back, and every timer and window stretches by as much as it slows.
 
 ## Two clocks

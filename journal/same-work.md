@@ -22,19 +22,17 @@ A resume compares no files or environment variables, since a step is where a scr
 `changes.py` compares the script's variables, lists, dicts and objects slot by slot. It keeps a step's changes only if they are new plain data that nothing else holds, and if undoing them gives the first hashes back.
 `traces.py` sees what no hash shows: which objects are one, caches, open files and libraries' settings.
 
-**A resume begins with the files as its job found them.** It then repeats each skipped step's changes in order, as it would on another machine.
-`ledger.py` lists the job's changes in each of its folders, `undo.py` takes them back and sets the old content aside, and `writes.py` keeps a step's changes with its result.
+**Reprise changes a user's file only to repeat a skipped step's recorded write.**
+`writes.py` follows a step's files by audit hooks. For a file that is not as a skipped step left it:
 
-| A file stays if | Since |
+| The file | The resume |
 |---|---|
-| It has grown by more than the job appended, or changed after the job's next request, or is a database | It may hold another's work |
-| A recorded step built on it, and could not keep the change | Only running all those steps would build it again |
-| It was there before, is over 1 MiB, and was rewritten | No copy was made |
-| It changed during a step that did not see it | A skipped step would not write it again |
-| It is in a folder that the job made, and that cannot go | The script may take the folder for a sign that it is filled |
-| The job has made only such files as no request followed | Nothing recorded builds on them, and a script may leave a sign for its next start |
+| Is over 1 MiB, and was replaced before anything looked at it | Does without that version |
+| Is missing, is as a recorded step left it, or was written anew by this start | Puts it back, or if it was not kept, runs the step again |
+| Was updated by the step, and has changed since | Leaves it, as it may hold another job's rows |
+| Is anything else | Runs the step again, and drops an addition that the file already had, byte for byte |
 
-Skipped steps leave such a file alone if they had built on it, until the script makes it anew. Code between them sees it as at the crash, and appends to it again.
+Lines that a step logged or printed into a file are added unless the file has them from an earlier start.
 
 ## Seeds
 
@@ -43,6 +41,9 @@ A pool's tasks are seeded likewise, from the state in which the worker first had
 
 ## Not chosen
 
+- **Taking back the job's changes of files before a resume.** It was built, and dropped before any release: it [lost files](bugs/a-resume-deleted-a-files-only-copy.md) and [others' writes](bugs/a-resume-destroyed-another-jobs-writes.md).
+  Nothing shows for sure whose a change is, and some cannot be taken back, so it left [a folder that had never existed](bugs/a-resume-took-back-results-but-not-their-marks.md). A doubled row can be mended, and a lost file cannot.
+- **Stopping when a step that runs again writes other bytes.** So does one that logs the time, or sets a key in a table, and those resume rightly.
 - **Noting each generator as it is made.** NumPy's take no weak references, and a step could not tell its own draws from another thread's.
 - **Taking the recorded result of a step whose variables differ.** It may depend on them. Only variables that it just prints or logs are passed over. A step that uses a run's `uuid4` otherwise, and returns a timing, stops a resume once that is emitted.
 - **Skipping a step without its changes.** Every later step would then differ from its record, and new ones would compute from the stale value.

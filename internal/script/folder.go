@@ -3,7 +3,6 @@ package script
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -45,25 +43,6 @@ func bundleOf(r *record.Record) (*Bundle, error) {
 
 // site is where a script runs: the folder that it lies in, and its working folder.
 type site struct{ folder, working string }
-
-// ledgerOf names the folder in which a job's script lists its changes of files. Another cluster's job may have the same number.
-func ledgerOf(job *reprisev1.Job) string {
-	return fmt.Sprintf(".%s%d-%x", copyPrefix, job.Id, job.SubmittedAt.GetSeconds())
-}
-
-// dropLedger is for a job that has ended. It leaves what a resume has set aside, so a removal may fail.
-func (at site) dropLedger(job *reprisev1.Job) {
-	if at == (site{}) {
-		return
-	}
-	for _, folder := range []string{at.folder, at.working} {
-		ledger := filepath.Join(folder, ledgerOf(job))
-		_ = errors.Join(os.Remove(filepath.Join(ledger, "lines")), os.RemoveAll(filepath.Join(ledger, "found")), os.Remove(ledger))
-	}
-	if filepath.Base(at.folder) == fmt.Sprint(copyPrefix, job.Id) {
-		_ = os.Remove(at.folder)
-	}
-}
 
 // missesFile keeps a job open whose script has failed for want of a file, unless it runs where it began.
 func (at site) missesFile(first record.Environment, failure string) error {

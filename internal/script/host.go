@@ -125,8 +125,6 @@ type host struct {
 	inputs   *inputs
 	uses     uses
 	moving   *semaphore.Weighted
-	// ledger is set if a later start may find the script's files.
-	ledger string
 	// greet gets the script's environment.
 	greet func(record.Environment)
 	// changed says that the program is not the recorded one, so that its steps and emitted values are its own.
@@ -219,7 +217,7 @@ func (h *host) setting() any {
 	}
 	return map[string]any{
 		"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format,
-		"compares_needs": h.record.Manifest.ComparesNeeds, "off": h.record.Manifest.Off, "ledger": h.ledger, "reruns": h.act == nil,
+		"compares_needs": h.record.Manifest.ComparesNeeds, "off": h.record.Manifest.Off, "resumes": len(h.record.Entries) > 0, "reruns": h.act == nil,
 		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
 	}
 }

@@ -118,8 +118,6 @@ type incarnation struct {
 	// begun is the epoch in which it took the job, and result is its script's.
 	begun  uint64
 	result json.RawMessage
-	// site is set once its script keeps a ledger there.
-	site site
 }
 
 // run returns nil once the job has been told of the script's end.
@@ -245,9 +243,6 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 	if !found {
 		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", at.folder)
 	}
-	if b.Manifest.Format >= 3 {
-		h.ledger, in.site = ledgerOf(in.job), at
-	}
 	end, err = h.run(ctx, in.python, &b.Manifest, at)
 	if err == nil && len(h.record.Environments) > 0 && strings.HasPrefix(end.Error, "FileNotFoundError") {
 		err = at.missesFile(h.record.Environments[0], end.Error)
@@ -311,7 +306,6 @@ func (in *incarnation) inherit(ctx context.Context, r *record.Record, afterEpoch
 // conclude turns what ended an incarnation into Run's results.
 func (in *incarnation) conclude(ctx context.Context, cause error) (*reprisev1.Job, error) {
 	if ended, isOver := errors.AsType[jobEnded](cause); isOver {
-		in.site.dropLedger(in.job)
 		return ended.job, nil
 	}
 	if errors.Is(cause, client.ErrRecovered) {

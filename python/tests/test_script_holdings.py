@@ -1,5 +1,7 @@
 """Watching a script must not change what it does."""
 
+import pytest
+
 
 def test_a_step_leaves_dicts_as_plain_python_does(scripts):
     first, last = scripts.to_the_end("""
@@ -38,6 +40,28 @@ def test_a_callback_may_wait_for_another(scripts):
         client.devices(), crash()
     """)
     assert first.lines == last.lines == ["True"]
+
+
+@pytest.mark.parametrize(
+    ("pool", "submit", "end"),
+    [
+        ("multiprocessing.Pool", "apply_async(work, [n], callback=add)", "pool.close(), pool.join()"),
+        ("concurrent.futures.ProcessPoolExecutor", "submit(work, n).add_done_callback(add)", "pool.shutdown()"),
+    ],
+)
+def test_a_process_pools_callbacks_never_overlap(scripts, pool, submit, end):
+    first, last = scripts.to_the_end(f"""
+        import concurrent.futures, multiprocessing, threading, time
+        total, began = 0, threading.Event()
+        def work(n): time.sleep(0.3 * (3 - n if (notes / "once").exists() else n + 1))
+        def add(_):
+            global total
+            old = total; began.set(), time.sleep(0.8); total = old + 1
+        pool = {pool}(3)
+        for n in range(3): pool.{submit}
+        began.wait(), {end}, print(total), client.devices(), crash()
+    """)
+    assert first.lines == last.lines == ["3"]
 
 
 def test_a_steps_result_shares_the_scripts_objects(scripts):

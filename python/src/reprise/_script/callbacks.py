@@ -12,15 +12,16 @@ from .strands import entered, here
 _Call = Callable[..., Any]
 # A changed program may never submit the task whose callback the record has next.
 _PATIENCE_S = 30
-# The next callback begins beside one that takes longer, and may be waiting for it.
+# Where Python lets callbacks overlap, the next begins beside one that takes longer, and may be waiting for it.
 _TURN_S = 0.5
 
 
 class _Turns:
     """Has the callbacks that one strand adds in one pool, and those that these add."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, *, is_serial: bool) -> None:
         self._name, self._position = name, 0
+        self._is_serial, self._is_busy = is_serial, False
         self._lock = threading.Condition()
         self._coming: set[str] = set()
         self._ready: dict[str, Callable[[], object]] = {}
@@ -73,9 +74,13 @@ class _Turns:
     def _await_turn(self, own: str, is_awaited: bool) -> str | None:
         self._lock.notify_all()
         while own in self._ready or not self._ready.keys() <= self._attended:
+            if self._is_busy and (own not in self._ready or _serving.turns is self):
+                break  # The busy thread serves the rest.
             if (rest := self._turn_ends - time.monotonic()) > 0:
                 self._lock.wait(rest)
-            elif (name := self._next(own)) and (name == own or name not in self._attended):
+            elif self._is_busy and not is_awaited:
+                self._lock.wait()
+            elif (name := self._next(own)) and (name == own or not (self._is_busy or name in self._attended)):
                 self._attended.discard(name)
                 self._position += 1
                 return name
@@ -92,6 +97,8 @@ class _Turns:
                 if (name := self._await_turn(own, is_awaited)) is None:
                     return
                 callback = self._ready.pop(name)
+                if occupies := self._is_serial and not (is_awaited and name == own):
+                    self._is_busy = True
                 self._turn_ends = ends = time.monotonic() + _TURN_S
             outer, _serving.turns = _serving.turns, self
             try:
@@ -100,6 +107,7 @@ class _Turns:
             finally:
                 _serving.turns = outer
                 with self._lock:
+                    self._is_busy &= not occupies
                     self._turn_ends = 0 if self._turn_ends == ends else self._turn_ends
                     self._lock.notify_all()
 
@@ -111,17 +119,23 @@ class _Serving(threading.local):
 _serving = _Serving()
 
 
-def _turns_of(all_of_pool: dict[str, _Turns]) -> _Turns:
+class _PoolsTurns(dict[str, _Turns]):
+    def __init__(self, pool: Any) -> None:
+        self.is_serial = not (hasattr(pool, "_threads") and pool._max_workers > 1)
+        """Says that one thread calls all its callbacks, as in any pool but a ThreadPoolExecutor."""
+
+
+def _turns_of(all_of_pool: _PoolsTurns) -> _Turns:
     if _serving.turns and _serving.turns in all_of_pool.copy().values():
         return _serving.turns
     strand = host.strand()
     if strand.name not in all_of_pool:
-        all_of_pool[strand.name] = _Turns(strand.child("order:"))
+        all_of_pool[strand.name] = _Turns(strand.child("order:"), is_serial=all_of_pool.is_serial)
     return all_of_pool[strand.name]
 
 
-def turns_in(pool: object) -> dict[str, _Turns]:
-    return vars(pool).setdefault("_turns", {})  # type: ignore[no-any-return]
+def turns_in(pool: object) -> _PoolsTurns:
+    return vars(pool).setdefault("_turns", _PoolsTurns(pool))  # type: ignore[no-any-return]
 
 
 def close(closing: _Call, pool: object, *args: Any, **keywords: Any) -> Any:

@@ -10,9 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from . import ledger
 from .hooks import wrap
-from .versions import version_of
+from .versions import homes_of, version_of
 
 _texts: dict[weakref.ref[io.TextIOWrapper], Path] = {}
 
@@ -49,12 +48,7 @@ def install(take: Callable[[Path, memoryview, bool], None]) -> None:
             return file
         path = Path(os.path.abspath(os.fsdecode(raw.name)))  # noqa: PTH100
         # With an opener, as for a temporary file, the name may be another file's.
-        if (
-            ledger.homes_of(path)
-            and (it := version_of(path))
-            and it.is_file
-            and it.inode == os.fstat(raw.fileno()).st_ino
-        ):
+        if homes_of(path) and (it := version_of(path)) and it.is_file and it.inode == os.fstat(raw.fileno()).st_ino:
             held: Any = weakref.ref(raw)
 
             def write(data: Any) -> int:

@@ -5,12 +5,7 @@ import os
 from collections.abc import Callable, Iterator
 from typing import Any, Self
 
-from . import ledger
 from .hooks import wrap
-
-
-def _is_shown(name: str | bytes) -> bool:
-    return os.fsdecode(name) != ledger.NAME
 
 
 class _Entries(Iterator[Any]):
@@ -18,7 +13,7 @@ class _Entries(Iterator[Any]):
 
     def __init__(self, scan: Callable[..., Any], *args: Any, **keywords: Any) -> None:
         with scan(*args, **keywords) as entries:
-            self._entries = iter(sorted((each for each in entries if _is_shown(each.name)), key=lambda each: each.name))
+            self._entries = iter(sorted(entries, key=lambda entry: entry.name))
 
     def __next__(self) -> Any:
         return next(self._entries)
@@ -34,7 +29,7 @@ class _Entries(Iterator[Any]):
 
 
 def install() -> None:
-    wrap(os, "listdir", lambda listdir, *args, **keywords: sorted(filter(_is_shown, listdir(*args, **keywords))))
+    wrap(os, "listdir", lambda listdir, *args, **keywords: sorted(listdir(*args, **keywords)))
     scandir = os.scandir
     wrap(os, "scandir", _Entries)
     if getattr(globber := vars(glob).get("_StringGlobber", object), "scandir", None) is scandir:  # Python 3.13

@@ -1,6 +1,5 @@
 """Runs a script as ``python SCRIPT ARGS`` would, with its causes of chance fixed."""
 
-import atexit
 import os
 import platform
 import sys
@@ -10,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .._farewell import error_text
-from . import contents, host, ledger, undo
+from . import contents, host, writes
 from .hooks import wrap
 from .outside import packages
 from .strands import MAIN, Strand, here
@@ -31,10 +30,7 @@ def main() -> None:
     folders = {"folder": _text(path.parent), "working": _text(Path.cwd())}
     host.tell("hello", body=machine | folders | {"packages": packages()})
     contents.homes[:] = str(path.parent), str(Path.cwd())
-    if ledger.NAME:
-        undo.rewind()
-        atexit.register(lambda: undo.tidy() if os.getpid() == pid else None)
-    here.strand, ledger.script_pid = Strand(MAIN), pid
+    here.strand, writes.script_pid = Strand(MAIN), pid
     install()
 
     def announce(status: object) -> None:

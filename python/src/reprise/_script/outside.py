@@ -13,7 +13,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from . import contents, host, ledger
+from . import contents, host
 from .hooks import wrap
 from .versions import looking
 from .writes import EVENTS, command_of
@@ -76,7 +76,7 @@ def _look(thing: str) -> str:
             case "variable":
                 found = vars(os.environ)["_data"].get(os.fsencode(name))
             case "folder":
-                found = sorted(set(_listdir(path)) - {"__pycache__", ledger.NAME})
+                found = sorted(set(_listdir(path)) - {"__pycache__"})
             case _:
                 status = _stat(path)
                 found = status.st_size if stat.S_ISREG(status.st_mode) else "no file"

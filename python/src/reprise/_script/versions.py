@@ -10,9 +10,12 @@ from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
+from . import contents
+
 FOLDER, GONE = "folder", "gone"
 # A file system's clock may lag by a tick.
-BEGAN = time.time_ns() - 10_000_000
+TICK_NS = 10_000_000
+BEGAN = time.time_ns() - TICK_NS
 
 
 class Version(NamedTuple):
@@ -43,6 +46,13 @@ def unwatched() -> Iterator[None]:
         yield
     finally:
         looking.is_on = outer
+
+
+@lru_cache(4096)
+def homes_of(path: Path) -> list[int]:
+    """Numbers the script's folders that have a path. Libraries keep caches and credentials in hidden folders."""
+    within = ((n, path.relative_to(home).parts) for n, home in enumerate(contents.homes) if path.is_relative_to(home))
+    return [n for n, parts in within if not any(each.startswith((".", "__pycache__")) for each in parts)]
 
 
 def version_of(path: Path) -> Version | None:

@@ -1,10 +1,11 @@
 """Follows the files that a step writes in the script's folders, so that a resume which skips it has them too."""
 
+import mmap
 import os
 import re
-import shutil
 import stat
 import sys
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -13,10 +14,23 @@ from pathlib import Path
 from typing import IO, Any, Literal
 
 from .._wire import Json
-from . import contents, handles, host, ledger, undo
+from . import contents, handles, host
 from .hooks import wrap
 from .strands import MAIN, Strand, here
-from .versions import BEGAN, FOLDER, GONE, OF_FOLDERS, Version, looking, read, state_of, unwatched, version_of
+from .versions import (
+    BEGAN,
+    FOLDER,
+    GONE,
+    OF_FOLDERS,
+    TICK_NS,
+    Version,
+    homes_of,
+    looking,
+    read,
+    state_of,
+    unwatched,
+    version_of,
+)
 
 # A step's result keeps so much of what it wrote. Without the rest, it runs again.
 _MAX_KEPT_BYTES = 1 << 20
@@ -28,15 +42,26 @@ EVENTS = {*_CHANGES, *_STARTS}
 # These may look at a file without naming it.
 _ANY_USE = {*_STARTS, "os.fork", "os.posix_spawn", "os.listdir", "os.scandir"}
 # Two runs of a step that leave the same file may differ in these.
-_APART = {"at": None, "id": None, "updates": None, "mark": None}
+_APART = {"at": None, "id": None, "updates": None, "base": None}
 
+script_pid = 0
+"""That of the script's first process."""
 _watches: list["Watch"] = []
+_found: dict[Path, int] = {}
+"""Has the time at which each file had last been changed when this start began, or -1 if this start has made it."""
+_origins: dict[str, str] = {}
 _unread: dict[Path, str] = {}
 """Has the id of each version of a file that a step has written and not kept, until something looks at it."""
-_doubted: dict[Path, Version | None] = {}
-"""Has the version of each file that was ahead when something began that may replace it."""
-_left: dict[Path, str] = {}
-"""Has each file's state after the last step of this start that changed it."""
+_bases: dict[Path, str] = {}
+"""Has the mark of each file that a step has written anew. The next step that builds on the file records it."""
+_ahead: set[Path] = set()
+"""Has the files that the script had already rewritten since a skipped step added to them."""
+_put: dict[Path, Version | None] = {}
+"""Has the version of each file whose whole content this start has put back."""
+_inherited: dict[Path, Version | None] = {}
+"""Has the version that each file had before this resume added to it, unless it has been made anew since."""
+_matched: dict[tuple[Path, int], int] = {}
+"""Has the offset up to which a file's copies of a text are accounted for, by the text's hash."""
 
 
 def changed_by(event: str, args: tuple[Any, ...]) -> list[str]:
@@ -88,7 +113,7 @@ class Watch:
         path = _absolute(given)
         if how in ("reads", "updates") and path not in self._opened:
             self._updated.add(path)
-        if how == "reads" or not (homes := ledger.homes_of(path)):
+        if how == "reads" or not (homes := homes_of(path)):
             return
         home = max(homes, key=lambda n: len(contents.homes[n])) if Path(given).is_absolute() else homes[-1]
         self._before.setdefault(path, (home, before))
@@ -124,7 +149,7 @@ class Watch:
                 continue
             is_unmixed, name = is_unmixed or is_alone, _name_of(path, home)
             change: Json = {"home": home, "name": name, "start": start, "size": size, "mode": mode}
-            change |= {"state": state_of(path, start, size), "at": at}
+            change |= {"state": state_of(path, start, size), "at": at or time.time_ns() - TICK_NS}
             change |= {"updates": True} if path in self._updated else {}
             with suppress(OSError):
                 if change["state"] == FOLDER:
@@ -135,28 +160,25 @@ class Watch:
                     change["kept"], room = True, room - size
             if is_alone and start is None and stat.S_ISREG(mode) and "kept" not in change:
                 change["id"] = host.digest(f"{self.strand} {name} {change['state']}").hex()[:20]
-            if start is not None or path in self._updated:
-                self._build_on(path, change)
+            if path in _bases and (start or path in self._updated):
+                change["base"] = _bases[path]
             changes.append(self._once(change, path) if is_unmixed and start else change)
             _follow(change)
         for path, text in sorted(texts.items()):
-            home = ledger.homes_of(path)[-1]
+            home = homes_of(path)[-1]
             changes.append(change := {"home": home, "name": _name_of(path, home), "lines": True})
+            change["at"] = (version_of(path) or OF_FOLDERS).changed_ns
+            if path in _bases:
+                change["base"] = _bases[path]
             if len(text) <= room:
                 kept.append(bytes(text))
                 change["kept"], room = True, room - len(text)
-            self._build_on(path, change)
         return changes, kept
 
-    def _build_on(self, path: Path, change: Json) -> None:
-        if "kept" not in change:
-            change["mark"] = host.digest(f"{self.strand} {change['name']}").hex()[:20]
-        ledger.write(path, "built", change.get("mark", ""))
-
     def _once(self, addition: Json, path: Path) -> Json:
-        """Takes an addition back if the file has it from the time before."""
+        """Drops an addition if the file has the very same bytes from the time before."""
         for earlier in self._additions:
-            if _path_of(earlier) == path:
+            if are_alike([earlier], [addition | {"start": earlier["start"]}]):
                 os.truncate(path, addition["start"])
                 return earlier
         return addition
@@ -201,35 +223,74 @@ def _is_there(change: Json) -> bool:
     return bool(state_of(_path_of(change), change["start"], change["size"]) == change["state"])
 
 
-def _is_ahead(path: Path) -> bool:
-    if path in undo.ahead and (not (now := version_of(path)) or _doubted.pop(path, now) != now):
-        undo.ahead.discard(path)
-    return path in undo.ahead
+def _origin(state: str) -> str:
+    """Says whether a file's content is that of an ``input``, or what a recorded ``step`` left."""
+    if state not in _origins:
+        _origins[state] = host.tell("origin", name=state)["answer"]
+    return _origins[state]
+
+
+def _is_left_over(path: Path, since: int) -> bool:
+    """Says whether a file had been changed at that time or later when this start began, and has not been made anew."""
+    if path not in _found:
+        it = version_of(path) or OF_FOLDERS
+        is_old = it.is_file and it.changed_ns < BEGAN
+        _found[path] = it.changed_ns if is_old and _origin(state_of(path)) != "input" else -1
+    return _found[path] >= since
+
+
+def _mark(change: Json) -> str:
+    return host.digest(f"{change['name']} {change['state']}").hex()[:20]
+
+
+def _is_built_on(change: Json) -> bool:
+    """Says whether a later step has added to the file, or updated one that is too large to put back."""
+    begins_so = state_of(_path_of(change), 0, change["size"]) == change["state"] if change.get("kept") else True
+    return begins_so and _origin(_mark(change)) == "step"
+
+
+def _has_lines(path: Path, text: bytes, since: int) -> bool:
+    """Says whether an earlier start has left a step's lines in a file, where others' may lie between them."""
+    if not (old := _inherited.setdefault(path, version_of(path))) or old.changed_ns < since:
+        return False
+
+    def match(piece: bytes) -> bool:
+        if (at := whole.find(piece, _matched.get(key := (path, hash(piece)), 0), old.size)) >= 0:
+            _matched[key] = at + len(piece)
+        return at >= 0
+
+    with (
+        suppress(OSError, ValueError),  # It is gone or empty.
+        unwatched(),
+        path.open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as whole,
+    ):
+        return match(text) or all(map(match, text.splitlines(keepends=True)))
+    return False
 
 
 def _remedy(change: Json) -> Literal["none", "restore", "run"]:
     """Says what a file needs if its step is to be skipped. Nothing is overwritten that may be another job's work."""
-    path, is_whole, is_kept = _path_of(change), change.get("start") is None, change.get("kept")
+    path, start, is_kept = _path_of(change), change.get("start"), change.get("kept")
     if "lines" in change:
-        return "none" if _is_ahead(path) else "restore" if is_kept else "run"
-    if ("id" in change and _superseded(change["id"])) or _is_there(change):
+        return "restore" if is_kept else "none" if _is_left_over(path, change["at"]) else "run"
+    if "id" in change and _superseded(change["id"]):
         return "none"
-    if _is_ahead(path):
-        return "restore" if is_whole and is_kept and _is_in_record(path) else "none"
-    can_restore = is_kept or (is_whole and undo.aside_with(path, change["state"]))
-    if not is_whole or not (now := version_of(path)):
-        return "restore" if can_restore else "run"
-    if path in undo.own or (state := state_of(path)) == _left.get(path) or undo.origin(state) == "input":
-        return "restore" if now.is_file and (can_restore or change["state"] == GONE) else "run"
-    is_later = change["at"] <= now.changed_ns < BEGAN
-    if is_kept and (_is_in_record(path) or (now.is_file and not is_later and not change.get("updates"))):
+    if (state := state_of(path, start, change["size"])) == change["state"]:
+        return "none"
+    now = None if state == FOLDER else version_of(path)
+    is_put = bool(now) and _put.get(path) == now
+    if change["state"] == GONE and now:
+        return "restore" if is_put else "none" if _is_left_over(path, change["at"]) else "run"
+    if start is not None and now and _is_left_over(path, change["at"]) and (path in _ahead or now.size != start):
+        _ahead.add(path)
+        return "none"
+    if start is not None or state in (GONE, FOLDER) or not stat.S_ISREG(change["mode"]):
+        return "restore" if is_kept else "run"
+    is_later, updates = _is_left_over(path, change["at"]), change.get("updates")
+    if is_kept and (is_put or not (is_later or updates) or _origin(state) == "step"):
         return "restore"
-    return "none" if is_later and change.get("updates") else "run"
-
-
-def _is_in_record(path: Path) -> bool:
-    now = version_of(path)
-    return bool(now and now.is_file and now.size <= _MAX_KEPT_BYTES and undo.origin(state_of(path)) == "step")
+    return "none" if is_later and (updates or _is_built_on(change)) else "run"
 
 
 def _superseded(version: str, **answer: bool) -> bool:
@@ -238,8 +299,11 @@ def _superseded(version: str, **answer: bool) -> bool:
 
 
 def _follow(change: Json) -> None:
+    _origins.setdefault(change["state"], "step")
     _unread.pop(path := _path_of(change), None)
-    _left[path] = change["state"]
+    _bases.pop(path, None)
+    if change["start"] is None and stat.S_ISREG(change["mode"]) and not change.get("updates"):
+        _bases[path] = _mark(change)
     if "id" in change:
         _listen_to_probes()
         _unread[path] = change["id"]
@@ -269,43 +333,31 @@ def restore(changes: Iterable[Json], kept: Iterable[bytes]) -> None:
         content, path = next(contents_kept) if change.get("kept") else b"", _path_of(change)
         remedy = _remedy(change)
         if "lines" in change:
-            if remedy == "restore":
+            if remedy == "restore" and not (host.SETTING["resumes"] and _has_lines(path, content, change["at"])):
                 handles.send(path, content)
             continue
         if remedy == "restore" and change["state"] == GONE:
             path.unlink()
         elif remedy == "restore":
             (path if change["state"] == FOLDER else path.parent).mkdir(parents=True, exist_ok=True)
-            if not change.get("kept") and (aside := undo.aside_with(path, change["state"])):
-                note_made(path)
-                with unwatched():
-                    shutil.move(aside, path)
-            elif change["state"] != FOLDER:
-                if change["start"] and not version_of(path):  # The script takes its header for written.
-                    content = undo.start_of(path, change["start"]) + content
+            if change["state"] != FOLDER:
+                before = version_of(path)
                 with path.open("wb" if change["start"] is None else "ab") as file:
                     file.write(content)
                 if stat.S_IMODE(path.stat().st_mode) != (mode := stat.S_IMODE(change["mode"]) | stat.S_IWUSR):
                     path.chmod(mode)
+                _found[path] = -1
+                if change["start"] is None or not (before and before.size) or _put.get(path) == before:
+                    _put[path] = version_of(path)
         _follow(change)
 
 
 def _use_of(event: str, args: tuple[Any, ...]) -> str:
     if event != "open":
-        return "updates" if event == "sqlite3.connect" else "names" if event in _STARTS else "change"
+        return "updates" if event == "sqlite3.connect" else "change"
     if not args[2] & (os.O_WRONLY | os.O_RDWR | os.O_CREAT):
         return "reads"
-    if args[2] & os.O_EXCL:
-        return "names"
-    return "appends" if args[2] & os.O_APPEND else "opens" if args[2] & os.O_TRUNC else "updates"
-
-
-def _is_repeated(path: Path) -> bool:
-    """Says whether a resume would make a change again. A thread or a process may work for a step unbeknown to it."""
-    if os.getpid() != ledger.script_pid:
-        return bool(here.strand and here.strand.is_task and path in here.strand.files)
-    watches = _watches.copy()
-    return not watches or any(path in each for each in watches)
+    return "appends" if args[2] & os.O_APPEND else "opens" if args[2] & (os.O_TRUNC | os.O_EXCL) else "updates"
 
 
 def _absolute(given: str | Path) -> Path:
@@ -321,12 +373,8 @@ def _pass_on(strand: Strand, given: str | Path, use: str, before: Version | None
 
 
 def _take(path: Path, piece: memoryview, is_text: bool) -> None:
-    """A file that has grown by more than the ledger counts has rows that a resume would not append again."""
-    covering = [each for each in _watches.copy() if each.covers(here.strand)]
-    for watch in covering:
+    for watch in (each for each in _watches.copy() if each.covers(here.strand)):
         watch.take(path, piece, is_text)
-    if (covering and is_text) or _is_repeated(path):
-        ledger.write(path, "adds", piece.nbytes)
 
 
 def note_made(given: str | Path) -> None:
@@ -334,28 +382,24 @@ def note_made(given: str | Path) -> None:
 
 
 def _note(given: str | Path, use: str, *, is_new: bool = False, by_program: bool = False) -> None:
-    if not ledger.homes_of(path := _absolute(given)):
+    if not homes_of(path := _absolute(given)):
         return
     before = None if is_new else version_of(path)
     for watch in (each for each in _watches.copy() if each.covers(here.strand)):
         watch.note(given, use, before)
         if by_program:
             watch.delegate(given)
-    if here.strand and os.getpid() != ledger.script_pid:
+    if here.strand and os.getpid() != script_pid:
         _pass_on(here.strand, given, use, before)
-    if use == "reads" or before == OF_FOLDERS:
+    if use == "reads" or not host.SETTING["resumes"]:
         return
-    if _is_ahead(path) and use == "opens":
-        undo.ahead.discard(path)
-    elif path in undo.ahead and use in ("change", "names"):
-        _doubted[path] = before
-    elif path not in undo.shared and (use == "opens" or (use == "appends" and not before)):
-        undo.own.add(path)
-    ledger.note(path, use, before)
-    if not _is_repeated(path):
-        ledger.write(path, "stays")
-    elif _watches:
-        ledger.write(path, "step")
+    if use == "opens" or not before:
+        _inherited[path] = None
+    _inherited.setdefault(path, before)
+    if use == "updates":
+        _is_left_over(path, 0)  # It is about to get another time.
+    elif use != "appends":
+        _found[path] = -1
 
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
@@ -366,7 +410,7 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
     how, paths = _use_of(event, args), changed_by(event, args) or command_of(event, args)
     if (
         how == "reads"
-        and (_watches or _unread or os.getpid() != ledger.script_pid)
+        and (_watches or _unread or os.getpid() != script_pid)
         and isinstance(args[0], str | bytes | os.PathLike)
     ):
         paths = [os.fsdecode(args[0])]
@@ -379,20 +423,15 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
                 _superseded(version, body=True)
         for given, use in zip(paths, uses, strict=False):
             _note(given, use, by_program=event in _STARTS)
-        if event == "os.rename" and len(paths) == 2:
-            ledger.note_move(*map(_absolute, paths))
-        elif event == "sqlite3.connect" and paths:  # Others may be connected to it.
-            ledger.write(_absolute(paths[0]), "stays")
 
 
 @cache
 def listen() -> None:
-    """Without a ledger it waits for the first step, since a hook slows all code a little."""
+    """A job's first start waits with it for the first step, since a hook slows all code a little."""
     sys.addaudithook(_audit)
 
 
 def install() -> None:
     handles.install(_take)
-    if ledger.NAME:
+    if host.SETTING.get("resumes"):
         listen()
-        host.before_asking.append(ledger.settle)

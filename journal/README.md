@@ -191,7 +191,8 @@ from, and *early trials* are the measurements behind it.
 | [promise-check-5](promise-check-5.md) | The outside check of the new route, cursors, the queue, scripts and runners |
 | [promise-check-6](promise-check-6.md) | The outside check of files, zones, repair, overload, sweeps and search |
 | [earlier-bugs-checked](earlier-bugs-checked.md) | The cases of earlier bugs under semantics 4: every run, and each port |
-| [limits](limits.md) | Proofs of what cannot be fixed |
+| [limits](limits.md), [limits-of-connectors](limits-of-connectors.md) | Proofs of what cannot be fixed |
+| [loosened-checks](loosened-checks.md) | Which changed tests are as strict as before, and which are not |
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |
 | [independent-check](independent-check.md) | The audit of real processes, from outside |

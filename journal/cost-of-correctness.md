@@ -88,3 +88,14 @@ With `--journals 5 --replicas 5 --node-faults`, ed40cd2 and 9c96eaca passed ever
 | Wait for the host's processors in both runs, s | 3, 4, 56 | 5, 45, 2 |
 
 No cost shows without faults. With them, the one run of 46.5 ms was on a quiet host, and is not traced to any fix.
+
+The same again, with 65956390. Every run passed every check. The p99 of the whole runs with faults was not kept.
+
+| | 6b0dee3a | 65956390 |
+|---|---|---|
+| Route p99 of calm seconds, ms | 19.0, 10.1, 13.4 | 12.5, 11.2, 10.6 |
+| With `--node-faults`: of calm seconds | 13.4, 10.7, 10.1 | 12.1, 11.5, 15.6 |
+| Of the worst second | 48, 35, 44 | 56, 53, 56 |
+| Cores, without faults | 15.5, 15.2, 15.2 | 15.2, 15.5, 15.5 |
+
+Again no cost shows without faults. With them, the worst second is about 12 ms worse, which is not traced to any fix.

@@ -139,7 +139,7 @@ a device that runs freely goes on past it, and each restart would idle devices f
 ## Stated windows before a long turn
 
 A researcher books a short calibration every half hour for weeks, within their allowance, on a device for which nobody waits. In one run that stays so, and the windows must be granted. In the other a request for an hour comes next.
-The grid has the same inputs until then, so it grants them in both. A stated window never moves, and a turn is never split, so the request waits for their end. It is then served, since [no new stated time passes it](bugs/a-long-request-starved.md).
+The grid has the same inputs until then, so it grants them in both. A stated window never moves, and a turn is never split, so the request waits for their end. The proof does not cover [windows that are booked after the request](bugs/later-stated-times-pass-a-request.md).
 Only a narrower right to book, or a weaker promise for what is booked, would end this. `TestTinyStatedWindowsThatAreHeldAlreadyDelayNoTurnForWeeks` shows it.
 
 ## Late news of a short window

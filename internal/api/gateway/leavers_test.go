@@ -45,7 +45,7 @@ func TestAPlainTokenHasALoginsProjectsOnlyWhileThatIsValid(t *testing.T) {
 	must(plain.Submit(ctx, charging()))
 }
 
-func TestTheJobsOfALeaversPlainTokenGetNothingOfTheirProject(t *testing.T) {
+func TestALogoutTakesAProjectsResultsButNotItsQuotaFromAPlainToken(t *testing.T) {
 	c, ctx := startCampus(t, time.Hour), t.Context()
 	ada := c.logIn("ada", "chem")
 	plain, _ := c.researcher("ada")
@@ -58,7 +58,7 @@ func TestTheJobsOfALeaversPlainTokenGetNothingOfTheirProject(t *testing.T) {
 	before := submit(t, plain, echoProgram).Spec.Project
 
 	must(client.CallSignOn(ctx, ada, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: ada.Config().Token}))
-	if after := submit(t, plain, echoProgram).Spec.Project; before != "chemistry" || after == "chemistry" {
+	if after := submit(t, plain, echoProgram).Spec.Project; before != "chemistry" || after != before {
 		t.Errorf("her jobs were charged to %q, and then to %q", before, after)
 	}
 	call(t, c.operator, client.API.Cancel, &reprisev1.CancelRequest{Job: shared.Id})

@@ -97,7 +97,7 @@ func (g *Grid) choosePayer(j *job) {
 	}
 	follows, name := g.Rules().FollowsMembership(), asked
 	if owner := j.info.Owner; asked == owner || follows && !g.mayCharge(owner, asked) {
-		name = g.usualProject(j)
+		name = g.usualProject(owner)
 	}
 	if name == j.project {
 		return
@@ -116,17 +116,12 @@ func (g *Grid) choosePayer(j *job) {
 	g.touchJob(j)
 }
 
-// usualProject returns the name of a job's owner, unless that has no quota and they belong to a project that has: then the first of those.
-func (g *Grid) usualProject(j *job) string {
-	researcher := j.info.Owner
+// usualProject returns a researcher's own name, unless that has no quota and they belong to a project that has: then the first of those.
+func (g *Grid) usualProject(researcher string) string {
 	if _, known := g.projects.Get(researcher); known {
 		return researcher
 	}
-	projects := g.projectsOf(researcher)
-	if j.project == researcher { // One that has a project does not escape its quota when a login expires.
-		projects = g.projectsFor(j)
-	}
-	for _, name := range projects {
+	for _, name := range g.projectsOf(researcher) {
 		if _, known := g.projects.Get(name); known {
 			return name
 		}

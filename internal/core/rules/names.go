@@ -4,8 +4,7 @@ package rules
 // Before, they could take many, among them a project's, or that of another issuer's person.
 func (s Set) KeepsFirstNames() bool { return s.Version() >= 5 }
 
-// LimitsPlainTokens reports whether the jobs of a plain token get a login's projects only while one is valid.
-// Before, a leaver's could charge their last project by default, and take the results that were shared with it.
+// LimitsPlainTokens reports whether the jobs of a plain token take results through a login's projects only while one is valid.
 func (s Set) LimitsPlainTokens() bool { return s.Version() >= 5 }
 
 // SpareLogins is how many of a person's revoked logins do not count against their limit. Before, all did.

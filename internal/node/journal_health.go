@@ -55,6 +55,7 @@ type journalHealth struct {
 
 func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus) []stall.Mark {
 	lanes, topology := slices.Sorted(slices.Values(h.journal.Lanes())), h.journal.Topology()
+	status.SavedTopologyVersion = h.journal.SavedVersion()
 	status.FilesOpenMs, status.FilesAssumedMs = h.files.Ages()
 	status.Run, status.FilesOwed, status.FilesAwaitedBy = h.journal.Run(), uint32(h.files.Owed()), h.files.AwaitedBy()
 	status.Replicas = make([]*reprisev1.LocalReplica, len(lanes))

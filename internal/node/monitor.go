@@ -13,6 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
@@ -61,6 +62,8 @@ func probeWorker(mesh *live.Node, fs disk.FS) func(context.Context, *reprisev1.N
 		if !answered {
 			monitor.NotReady(status, "it is too busy to answer")
 		}
+		said, answered := monitor.Ask[witness.Condition](ctx, mesh, actor.PortWitness, witness.Describe{})
+		status.Witness, status.WitnessUnsaved = said.Informed || !answered, said.Unsaved || !answered
 		return nil // The leaders of its lanes watch its copies.
 	}
 }

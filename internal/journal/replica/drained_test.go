@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A lane grows onto nodes that its founders' disks call drained, while any one worker is down, and any founder that does not forget.
@@ -69,6 +70,16 @@ func TestDeadDrainedNodesHoldUpNoStartBesideMostWorkers(t *testing.T) {
 		}
 		c.settle(5*time.Second, nodes(3)...)
 	}
+}
+
+func TestDeadDrainedNodesHoldUpNoStartThatLacksOneWorker(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "(?s)waiting to hear from journal-4, journal-5.*still waiting for progress")
+	c := warm(t, 1, 3, withWorkers)
+	c.drained = nodes(5)[3:]
+	c.cutPower()
+	c.start(node(1), node(2), node(3), worker(1), worker(2))
+	c.settle(10*time.Second, nodes(3)...)
 }
 
 func TestDeadDrainedNodesHoldUpNoLaneThatIsAddedAsThePowerFails(t *testing.T) {

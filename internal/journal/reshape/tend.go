@@ -170,22 +170,22 @@ func (p *plan) awaitReturnKnown(id uint32) bool {
 		return true
 	}
 	for _, other := range p.next.Nodes {
-		if p.node(other.Id).GetTopologyVersion() < p.journal(id).ResumedIn {
-			p.await("%s may not know that %s is back, so no lane can grow onto that yet; start %[1]s, or `reprise cluster remove` it", name(other.Id), name(id))
+		if p.node(other.Id).GetSavedTopologyVersion() < p.journal(id).ResumedIn {
+			p.await("%s may not know that %s is back, so no lane can grow onto that yet; start %[1]s, mend its disk, or `reprise cluster remove` it", name(other.Id), name(id))
 			return false
 		}
 	}
-	var workers int
-	var down []string
-	for _, node := range witness.Of(p.next, nil) {
-		if status := p.node(uint32(node)); status != nil && node.Role() == model.Worker {
-			if workers++; !status.Up {
-				down = append(down, status.Node)
-			}
+	// A start counts the workers as those that answer remember them, so neither today's number nor a worker's drain matters.
+	var missing []string
+	first := witness.Of(p.next, nil)
+	for _, node := range p.status.Nodes {
+		worker, _ := model.ParseNode(node.Node)
+		if worker.Role() == model.Worker && (node.Witness || slices.Contains(first, worker)) && (!node.Up || node.WitnessUnsaved) {
+			missing = append(missing, node.Node)
 		}
 	}
-	if len(down) >= witness.Most(workers) {
-		p.await("%s would not hear that a lane has grown onto %s, which was once drained; start them, or `reprise cluster remove` them", strings.Join(down, ", "), name(id))
+	if len(missing) >= witness.Fewest {
+		p.await("%s would not hear that a lane has grown onto %s, which was once drained; start them, mend their disks, or `reprise cluster remove` them", strings.Join(missing, ", "), name(id))
 		return false
 	}
 	return true

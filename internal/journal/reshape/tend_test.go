@@ -234,7 +234,7 @@ func TestALaneGrowsOntoNodesThatWereSilentOnlyOnceAllKnowOfTheirReturn(t *testin
 	c.distort = func(s *reprisev1.GetClusterResponse) {
 		for _, node := range s.Nodes {
 			if node.Up {
-				node.TopologyVersion = c.topology.Version
+				node.SavedTopologyVersion = c.topology.Version
 			}
 		}
 	}
@@ -272,13 +272,60 @@ func TestALaneGrowsOntoANodeThatAnOperatorResumedOnlyIfThatIsHeard(t *testing.T)
 		status.Nodes = append(status.Nodes, []*reprisev1.NodeStatus{{Node: "worker-1"}, {Node: "worker-2"}, {Node: "worker-3"}}...)
 		for _, node := range status.Nodes {
 			if node.Up = !strings.Contains(down, node.Node); node.Up {
-				node.TopologyVersion = c.topology.Version
+				node.SavedTopologyVersion = c.topology.Version
 			}
 		}
 		if next, why, err := Step(c.topology, status, onNodes(1, 2, 3, 4, 5)); err != nil || (next != nil) != (want == "") || !strings.Contains(why, want) {
 			t.Errorf("with %s down, it grows: %t, and waits for %q; %v", down, next != nil, why, err)
 		}
 	}
+}
+
+func TestGrowthOntoAResumedNodeGoesByWhatDisksHold(t *testing.T) {
+	type node = reprisev1.NodeStatus
+	for title, test := range map[string]struct {
+		nodes string
+		fault func(*node)
+		want  string
+	}{
+		"the return is only in memory": {"journal-3", func(n *node) { n.SavedTopologyVersion-- }, "journal-3 may not know"},
+		"a spare saved it and stopped": {"journal-6", func(n *node) { n.Up, n.TopologyVersion = false, 0 }, ""},
+		"two of five are down":         {"worker-4 worker-5", func(n *node) { n.Up = false }, "worker-4, worker-5 would not hear"},
+		"two cannot save":              {"worker-2 worker-3", func(n *node) { n.WitnessUnsaved = true }, "worker-2, worker-3 would not hear"},
+		"one cannot save":              {"worker-2", func(n *node) { n.WitnessUnsaved = true }, ""},
+		"two recruits are down":        {"worker-6 worker-7", func(n *node) { n.Up, n.Witness = false, true }, "worker-6, worker-7 would not hear"},
+		"two other workers are down":   {"worker-6 worker-7", func(n *node) { n.Up = false }, ""},
+	} {
+		c := newTended(t, 6)
+		c.topology.Version++
+		c.topology.Nodes[4].ResumedIn = c.topology.Version
+		status := c.survey()
+		status.Nodes = slices.DeleteFunc(status.Nodes, func(n *node) bool { return roleOf(n) == model.Worker })
+		for i := range 7 {
+			status.Nodes = append(status.Nodes, &node{Node: model.NodeOf(model.Worker, i+1).String(), Up: true})
+		}
+		for _, n := range status.Nodes {
+			if n.TopologyVersion, n.SavedTopologyVersion = c.topology.Version, c.topology.Version; strings.Contains(test.nodes, n.Node) {
+				test.fault(n)
+			}
+		}
+		if next, why, err := Step(c.topology, status, onNodes(1, 2, 3, 4, 5)); err != nil || (next != nil) != (test.want == "") || !strings.Contains(why, test.want) {
+			t.Errorf("%s: it grows: %t, and waits for %q; %v", title, next != nil, why, err)
+		}
+	}
+}
+
+func TestRepairTakesAResumedSpareWhoeverHasMissedItsReturn(t *testing.T) {
+	c := newTended(t, 4)
+	c.topology.Nodes[3].ResumedIn = c.topology.Version
+	c.distort = func(s *reprisev1.GetClusterResponse) {
+		for _, node := range s.Nodes {
+			node.SavedTopologyVersion, node.WitnessUnsaved = 0, true
+		}
+	}
+	c.silence(1)
+	c.pass(6 * time.Minute)
+	c.wantOn(0, 2, 3, 4)
 }
 
 func TestRepairTakesNoSpareWhoseDiskIsStuck(t *testing.T) {

@@ -68,6 +68,7 @@ func (r *Roll) Hear(id model.NodeID, said *reprisev1.NodeStatus) {
 	lasting := &reprisev1.NodeStatus{
 		Node: id.String(), Zone: said.Zone, MetricsAddress: said.MetricsAddress, JoinedKey: said.JoinedKey,
 		CertificateEndsAt: said.CertificateEndsAt, KeysSealed: said.KeysSealed, ClusterKey: said.ClusterKey,
+		SavedTopologyVersion: said.SavedTopologyVersion, Witness: said.Witness,
 	}
 	old, configured := r.entries[uint32(id)], slices.Contains(r.configured, id)
 	if !proto.Equal(lasting, old.GetStatus()) || configured && !old.Configured {

@@ -61,3 +61,11 @@ func TestRollsAgreeOnWhatANodeSaidLast(t *testing.T) {
 		t.Errorf("they have %v and %v", away.All(), present.All())
 	}
 }
+
+func TestWhatGrowthDependsOnIsRemembered(t *testing.T) {
+	r := Open(disk.NewMem(1), nil)
+	r.Hear(worker(1), &reprisev1.NodeStatus{SavedTopologyVersion: 4, Witness: true})
+	if said := r.All().Entries[uint32(worker(1))].Status; said.SavedTopologyVersion != 4 || !said.Witness {
+		t.Errorf("it remembers %v", said)
+	}
+}

@@ -40,6 +40,8 @@ type Node struct {
 	cfg Config
 	log *wal.Log
 	run atomic.Uint64
+	// saved is the version of the topology on the disk.
+	saved atomic.Uint64
 
 	mu       sync.Mutex
 	topology *journalpb.Topology
@@ -58,6 +60,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("opening the journal: %w", err)
 	}
 	n := &Node{cfg: cfg, log: log, topology: cfg.Topology, views: map[model.LaneID]*lane.View{}}
+	n.saved.Store(saved.GetVersion())
 	if saved.GetVersion() > cfg.Topology.Version {
 		n.topology = saved
 	}
@@ -76,6 +79,9 @@ func (n *Node) Topology() *journalpb.Topology {
 	defer n.mu.Unlock()
 	return n.topology
 }
+
+// SavedVersion returns the version of the topology that a restart would find, or 0.
+func (n *Node) SavedVersion() uint64 { return n.saved.Load() }
 
 // Run tells this start of the node from every other. It is 0 until the node has started.
 func (n *Node) Run() uint64 { return n.run.Load() }

@@ -87,6 +87,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.adopt(s.Topology())
 	case tick:
 		s.askAboutLeaving()
+		s.saveReturns()
 		s.relay.Expire()
 		s.stranded.Sweep()
 		nodes := s.Topology().Nodes
@@ -134,12 +135,22 @@ func (s *supervisor) save(topology *journalpb.Topology) {
 	write := func() {
 		if err := SaveTopology(s.cfg.Disk, topology); err != nil {
 			log.Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
+			return
 		}
+		s.saved.Store(topology.Version)
 	}
 	if s.cfg.Background == nil {
 		write()
 	} else {
 		s.cfg.Background.Do(write)
+	}
+}
+
+// saveReturns tries again while the disk lacks a drained node's return, since no lane grows onto that node until then.
+func (s *supervisor) saveReturns() {
+	topology := s.Topology()
+	if slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool { return n.ResumedIn > s.SavedVersion() }) {
+		s.save(topology)
 	}
 }
 

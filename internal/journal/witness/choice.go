@@ -47,9 +47,11 @@ func Drained(topology *journalpb.Topology) (nodes []model.NodeID) {
 	return nodes
 }
 
+// Fewest is the least that Most can be. No lane grows onto a node that was once drained while that many would miss it.
+const Fewest = 2
+
 // Most is how many of so many workers can tell a starting replica that its lane has not grown onto drained nodes.
-// So no lane grows onto a node that was once drained while that many are down.
-func Most(workers int) int { return max(workers/2+1, 2) }
+func Most(workers int) int { return max(workers/2+1, Fewest) }
 
 func isGone(topology *journalpb.Topology, node model.NodeID) bool {
 	return slices.Contains(topology.Removed, uint32(node)) || slices.Contains(topology.Drained, uint32(node))

@@ -91,6 +91,12 @@ type question struct {
 
 type tick struct{}
 
+// Describe asks a witness for its Condition. None comes while it waits for its disk.
+type Describe struct{}
+
+// Condition says whether a witness has been told of any lane, and whether its last save failed.
+type Condition struct{ Informed, Unsaved bool }
+
 // New starts a witness from what the node's disk holds. topology returns the latest that the node knows.
 func New(env actor.Env, files disk.FS, topology func() *journalpb.Topology) *Witness {
 	w := &Witness{env: env, disk: files, topology: topology, lanes: map[uint32]*journalpb.LaneRecord{}, callers: new(Callers)}
@@ -173,6 +179,8 @@ func (w *Witness) Receive(from actor.Addr, msg any) {
 		if from.Node.Role() == model.Worker {
 			w.callers.hear(from.Node, w.env.Uptime())
 		}
+	case Describe:
+		w.env.Send(from, Condition{Informed: len(w.lanes) > 0, Unsaved: w.unsaved})
 	case tick:
 		w.callers.expire(w.env.Uptime())
 		w.showPresence()

@@ -28,3 +28,17 @@ func TestAWitnessSavesOnADiskThatFilledBeforeItsFirstSave(t *testing.T) {
 		t.Errorf("it saved nothing, and said %v", said)
 	}
 }
+
+func TestAWitnessSaysThatItCouldNotSave(t *testing.T) {
+	env, files := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1), Port: actor.PortWitness}), disk.NewMem(1)
+	w := New(env, files, func() *journalpb.Topology { return new(journalpb.Topology) })
+	leader := actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.LanePort(1)}
+	w.Receive(leader, Describe{})
+	files.SetCapacity(1)
+	w.Receive(leader, &meshpb.Attest{Record: &journalpb.LaneRecord{Term: 1, Index: 1}})
+	w.Flush()
+	w.Receive(leader, Describe{})
+	if said := actortest.Take[Condition](env); len(said) != 2 || said[0] != (Condition{}) || said[1] != (Condition{Informed: true, Unsaved: true}) {
+		t.Errorf("it said %+v", said)
+	}
+}

@@ -805,3 +805,8 @@ time to many files in logical time, with the real grid and cells but no inputs.
 python3 workloads/draw.py 7 > /tmp/7.json && reprise bench /tmp/7.json --node-faults
 go test ./internal/lab/bench/traffic -run DevicesStayBusy -v -workloads '/tmp/*.json'
 ```
+
+## Everyday operations in the second release
+
+On a busy machine with 20,000 live jobs, a trivial job gave its result in 20 ms, a worker restarted in 0.6 s, and every node in 4.2 s.
+These are medians from `GOMAXPROCS=6 go test ./internal/lab/bench/operations -bench . -benchtime 5x -v`.

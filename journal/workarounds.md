@@ -31,6 +31,6 @@ Few of these have marked tests.
 | A node of an abandoned recovery [stops the cluster that it was copied from](lineages.md#second-reading-of-ended-lineages-kept-logs-and-receipts), if it reaches that cluster. | Start the journal nodes with `--accept-loss`. |
 | Overload by devices' results or by calls [is shed slowly, or not at all](shedding-overload.md#limits), since booked windows stay. All messages of a flood's first 1.5 s are taken too. | Cancel the jobs, or add cores. |
 | Without an archive, a job's files [cannot be deleted](files.md#limits), so a researcher's `files_mib` only fills. | Set `archive`, or raise `files_mib`. `reprise rerun --outputs` makes outputs again. |
-| A runner [never pre-empts a script](runners.md#second-reading), and does not count memory that the kernel holds for its pipes and sockets. | Start runners in a cgroup, and cancel a script that hogs one. |
+| A runner [never pre-empts a script](runners.md#second-reading), and does not count System V memory or descriptors in flight. | Start runners in a cgroup, and cancel a script that hogs one. |
 | On 400 separate machines, routes [stayed near 200 ms](separate-machines.md) for the seven seconds that a run had left after a leader's death. The cause is unknown. | Nothing is known to help. |
-| While hashes lag by seconds, an interrupted script [can read as `running`](bugs/an-interrupted-script-read-as-running.md). | Ask again. |
+| While its log is slow to read, an interrupted script [can read as `running`](bugs/an-interrupted-script-read-as-running.md). | Ask again. |

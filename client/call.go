@@ -225,13 +225,15 @@ func (c *Client) gaveUp(last error) error {
 
 // transient reports whether the same request may yet succeed, here or at another node.
 func transient(err error) bool {
+	if _, awaited := noRoom(err); awaited { // by awaitRoom, which has no limit on its time
+		return false
+	}
 	switch connect.CodeOf(err) {
 	case connect.CodeUnavailable, connect.CodeAborted, connect.CodeDeadlineExceeded, connect.CodeCanceled:
 		return true
 	case connect.CodeResourceExhausted:
 		_, hinted := retryHint(err)
-		_, awaited := noRoom(err) // by awaitRoom, which has no limit on its time
-		return hinted && !awaited
+		return hinted
 	case connect.CodeUnknown, connect.CodeInternal, connect.CodeInvalidArgument:
 		// Connect gives these codes to a connection that breaks in mid-message.
 		return !connect.IsWireError(err)

@@ -91,7 +91,11 @@ func tooFast(researcher string) error {
 // passOn returns a holder's refusal as this node's own.
 func passOn(refusal error) error {
 	holders, _ := errors.AsType[*connect.Error](refusal)
-	own := connect.NewError(holders.Code(), holders.Unwrap())
+	code := holders.Code()
+	if holders.Meta().Get(client.NoRoomHeader) != "" {
+		code = connect.CodeUnavailable // Even a client that awaits room only for submissions repeats that.
+	}
+	own := connect.NewError(code, holders.Unwrap())
 	for _, name := range []string{client.NoRoomHeader, client.RetryHeader} {
 		if value := holders.Meta().Get(name); value != "" {
 			own.Meta().Set(name, value)

@@ -83,7 +83,7 @@ func TestOnlyWhatOutrunsTheArchiveWaits(t *testing.T) {
 	c := newCluster(t, Config{Archive: new(archive.Archive)})
 	c.place(1)
 	c.must(c.keepEmpty(alice, 0, maxListed))
-	if err := c.keepEmpty(alice, 1, maxListed); connect.CodeOf(err) != connect.CodeResourceExhausted {
+	if err := c.keepEmpty(alice, 1, maxListed); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("ahead of the pace: %v", err)
 	} else if refusal, _ := errors.AsType[*connect.Error](err); refusal.Meta().Get(client.NoRoomHeader) == "" {
 		t.Errorf("no client would wait after %v", err)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -47,7 +48,7 @@ func TakeHeirsHorizon(ctx context.Context, location, lineage string) error {
 	return nil
 }
 
-// recordOver returns the latest record of some lineage, if its sweep reaches this one.
+// recordOver returns the latest record of some lineage, if that is this one or has deleted from it.
 func (a *Archive) recordOver(ctx context.Context, lineage string) (*historypb.Horizon, error) {
 	heir, err := OpenLineage(a.location, lineage)
 	if err != nil {
@@ -55,14 +56,55 @@ func (a *Archive) recordOver(ctx context.Context, lineage string) (*historypb.Ho
 	}
 	defer heir.Close()
 	h, err := heir.ownHorizon(ctx)
-	// Format 1 names no ancestors, and swept them all.
+	if lineage == a.Lineage() {
+		return h, err
+	}
+	// Format 1 names no ancestors, and may have swept them all.
 	for holder := heir; err == nil && h != nil && holder != nil && holder.location == a.location; _, holder = holder.descent() {
-		if holder.Lineage() == a.Lineage() && (holder == heir || h.Format == 1 || slices.Contains(h.Continued, a.Lineage())) {
+		if holder.Lineage() == a.Lineage() && (h.Format == 1 || slices.Contains(h.Continued, a.Lineage())) {
+			if err := a.missExpired(ctx, h); !IsLoss(err) {
+				return nil, err
+			}
 			return h, nil
 		}
 		err = holder.connect(ctx)
 	}
 	return nil, err
+}
+
+// missExpired returns a loss if the lineage lacks something that an heir's record lets go.
+// The record itself cannot tell, since an heir with a cousin deletes nothing from the ancestors that it names.
+func (a *Archive) missExpired(ctx context.Context, h *historypb.Horizon) error {
+	spared := false
+	for i, first := range h.Segments {
+		lane := model.LaneID(i)
+		listed, err := a.listEnd(ctx, lane)
+		if err != nil {
+			return err
+		}
+		holes, err := a.Holes(ctx, lane)
+		if err != nil {
+			return err
+		}
+		// A lane with no segment of its own may have been emptied.
+		expired := min(first, max(listed.count, holes.Skip(listed.inherited)+1))
+		if lost, err := a.lostSegments(ctx, lane, expired, nil); len(lost) > 0 {
+			return ErrMissing
+		} else if err != nil {
+			return err
+		}
+		spared = spared || holes.Skip(listed.inherited) < expired
+	}
+	if spared { // A sweep begins with the segments.
+		return nil
+	}
+	// A record that lets no segment go may still end holds.
+	own, err := a.Horizon(ctx)
+	if err != nil {
+		return err
+	}
+	lacks, err := a.jobsLack(ctx, nil)
+	return cmp.Or(err, lacks.Err(), a.checkRecord(ctx, own))
 }
 
 func (a *Archive) takeRecord(ctx context.Context, h *historypb.Horizon) error {

@@ -212,3 +212,26 @@ func TestTheHorizonEmptiesOnlyAncestorsThatAreContinued(t *testing.T) {
 		})
 	}
 }
+
+func TestAnHeirThatDeletedNothingLeavesItsParentAsItWas(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	w.secure()
+	within, putBack := w.secure(), w.stopAndCopy()
+	parent := w.lineageInFolders()
+	w.startAcceptingLoss(false)
+	w.secure()
+	putBack()
+	w.lineage = parent
+	w.startAcceptingLoss(false)
+	w.secure()
+	for _, to := range []model.Epoch{within, w.secure()} {
+		w.moveTo(to)
+		err := archive.TakeHeirsHorizon(t.Context(), w.ArchiveLocation(), parent)
+		if records := w.keys("^lineage-" + parent + "/horizon/"); err != nil || len(records) > 0 {
+			t.Errorf("with the heir's horizon at epoch %d, the parent has the records %q: %v", to, records, err)
+		}
+	}
+}

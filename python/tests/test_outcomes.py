@@ -69,6 +69,7 @@ def test_what_cannot_be_joined_is_refused_by_name(run, program, name, stream):
 def test_a_shot_keeps_all_that_its_device_says(run):
     shot = {"phases": [0.5], "energy": -1}
     outcome = run("scripted", {"shot": shot, "each": {"samples": 1}}, MANY, stream=True)
+    assert outcome.error is None
     assert outcome.shots == [shot | {"shot": n} for n in range(MANY)]
     assert outcome.value == {"samples": [1] * MANY}
 

@@ -33,6 +33,23 @@ With epochs of 50 ms, no command ran in a moved window, so the runs say nothing 
 | Spares join | 89 to 122 | 15 to 97 | 24 to 84 |
 | A zone is killed, frozen, killed | 827, 721, **2,177** | 206, 390, 86 | 222, 242, 91 |
 
+## With the load put back
+
+These three whole runs of seed 3 had 100 messages a second, the proxies, and epochs of 10 ms. Each had cores of its own, but shared its disk with other work, which had the machine's load at 150 to 450. **None passed.**
+
+| At | Cores | Checks passed | Largest node, MiB | Routes over 1 s, in ms |
+|---|---|---|---|---|
+| f955fd4e | 6 | 9 of 11 | **1,196** | 2,762 as spares joined |
+| The same, with 3ab167b3's change | 6 | 10 | 1,012 | 1,081 for a frozen zone, and 3,626 for a killed one |
+| b494349e | 8 | 10 | 602 | 2,938 and 3,545 for killed zones |
+
+Nodes were profiled during the first two. [Their memory](bugs/a-new-replica-passed-its-memory.md) is mended, and over 26,000 commands ran in moved windows in each.
+
+- **2,762 ms** held one session's replies from one lane, from the moment at which the topology changed. The actor that relays replies also synced the topology's file, on the thread that read a link. It no longer does.
+- **2,938 ms** lay in a stretch of slow commits that began before the zone was killed. The shared disk is the likely cause, but was not measured.
+- **3,626 ms** held all sessions while a returned zone's three replicas caught up. Nothing paces them yet.
+- **3,545 ms** held one session's reply, though its message was acknowledged at once, while new replicas caught up. It is not traced, and neither is the 1,081 ms.
+
 ## What failed
 
 **The stall of 2,177 ms** came 76 s after its zone was killed; the kill itself cost 0.1 s. The zone had returned, and three new replicas each read 28 minutes of history at once. That took both cores, and the control lane changed its leader six times in 7 s.

@@ -13,6 +13,14 @@ Each tester is a model that wrote none of the code. It had one part, and showed 
 | Fixes to scripts | acc77a4e | 0 | 4 | 0 | 2 | 6 |
 | Fixes to the journal and to stops | acc77a4e | 0 | 0 | 0 | 5 | 3 |
 | Fixes to the grid and workers, with the clients' record | acc77a4e | 0 | 1 | 0 | 2 | 3 |
+| The journal, with the clients' record | 082bd260 | 2 | 1 | 0 | 2 | 0 |
+| History | 082bd260 | 3 | 0 | 0 | 1 | 1 |
+| The operator's tools and access; one more was history's too | 082bd260 | 0 | 0 | 1 | 2 | 0 |
+| Scripts | 082bd260 | 0 | 6 | 0 | 1 | 2 |
+| Fixes to scripts | db914664 | 3 | 3 | 0 | 1 | 7 |
+| Fixes to the grid, clients and access | db914664 | 0 | 0 | 1 | 1 | 1 |
+| Fixes to the journal and to health, with the clients' record | 65956390 | 2 | 0 | 0 | 2 | 2 |
+| Fixes to the history | 65956390 | 2 | 0 | 0 | 2 | 4 |
 
 At ec4ad61c, scripts gave 13 bugs, of which 12 were from a fix, and access gave 7, of which 6 were. Those reports were lost, so it is not known that all of the scripts' are fixed.
 
@@ -24,6 +32,8 @@ At ec4ad61c, scripts gave 13 bugs, of which 12 were from a fix, and access gave 
 | daf3f87f | 3,000 | 60, all of delivery, by a fix that c419f169 replaced |
 | c3d11948 | 4,000 | 0 |
 | acc77a4e | 4,000 | 0 |
+| 082bd260 | 3,100 | 0 |
+| 91e857d6 | 1,300 | 0 |
 
 ## Cases and the outside checker
 
@@ -36,3 +46,6 @@ All of these ran on a crowded machine.
 | `rules` | db69fd79 | 10 of 10 |
 | `years` | 1b9918ee | 5 of 5 |
 | `users` | 1b9918ee | The first 4 of 8 passed. The rest, and `study`, were not run. |
+| `standard` | a4566938 | 20 of 20 |
+| The fixed case of a lane's long outage under a flood | About e6447743 | It showed: no node died, but the hashes did not catch up. Not traced. |
+| All tests but the scripts' crashes, at a load near 200 | 4dbe13bb | Seven tests of the horizon timed out, and passed unchanged at a load near 70. [One of Python's](bugs/a-streamed-command-ended-early-on-a-busy-machine.md) failed. |

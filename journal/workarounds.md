@@ -27,7 +27,7 @@ Few of these have marked tests.
 |---|---|
 | If two of a part's workers are cut off together with their lane's leader for over 3 s, or 1 s in a light lane, both [go back to a checkpoint](fence.md#limits). Routes stalled for 5 to 12 s. | Keep workers in separate zones. |
 | If a zone is lost just as a replica moves within it, a lane of three or five [stops](zones.md#limits). | Bring back the old or the new replica. |
-| On crowded cores, a zone that freezes or returns can [stall routes for 2 s](soak.md#runs). Nothing paces new replicas while they read the history. | Leave some cores spare. |
+| On crowded cores, a zone that freezes or returns can [stall routes for up to 4 s](soak.md#with-the-load-put-back). Nothing paces new replicas while they read the history. | Leave some cores spare. |
 | A node of an abandoned recovery [stops the cluster that it was copied from](lineages.md#second-reading-of-ended-lineages-kept-logs-and-receipts), if it reaches that cluster. | Start the journal nodes with `--accept-loss`. |
 | Overload by devices' results or by calls [is shed slowly, or not at all](shedding-overload.md#limits), since booked windows stay. All messages of a flood's first 1.5 s are taken too. | Cancel the jobs, or add cores. |
 | Without an archive, a job's files [cannot be deleted](files.md#limits), so a researcher's `files_mib` only fills. | Set `archive`, or raise `files_mib`. `reprise rerun --outputs` makes outputs again. |

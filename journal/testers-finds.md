@@ -49,3 +49,4 @@ All of these ran on a crowded machine.
 | `standard` | a4566938 | 20 of 20 |
 | The fixed case of a lane's long outage under a flood | About e6447743 | It showed: no node died, but the hashes did not catch up. Not traced. |
 | All tests but the scripts' crashes, at a load near 200 | 4dbe13bb | Seven tests of the horizon timed out, and passed unchanged at a load near 70. [One of Python's](bugs/a-streamed-command-ended-early-on-a-busy-machine.md) failed. |
+| CI's Go and Python tests | 4ec5291c | [One of Python's](bugs/an-overlong-command-was-tried-again.md) failed. |

@@ -34,6 +34,7 @@ At ec4ad61c, scripts gave 13 bugs, of which 12 were from a fix, and access gave 
 | acc77a4e | 4,000 | 0 |
 | 082bd260 | 3,100 | 0 |
 | 91e857d6 | 1,300 | 0 |
+| 4ec5291c | 4,400 | 0 |
 
 ## Cases and the outside checker
 
@@ -50,3 +51,4 @@ All of these ran on a crowded machine.
 | The fixed case of a lane's long outage under a flood | About e6447743 | It showed: no node died, but the hashes did not catch up. Not traced. |
 | All tests but the scripts' crashes, at a load near 200 | 4dbe13bb | Seven tests of the horizon timed out, and passed unchanged at a load near 70. [One of Python's](bugs/a-streamed-command-ended-early-on-a-busy-machine.md) failed. |
 | CI's Go and Python tests | 4ec5291c | [One of Python's](bugs/an-overlong-command-was-tried-again.md) failed. |
+| `rules` | 4ec5291c | 10 of 10. `users`, `study` and `years` were not run. |

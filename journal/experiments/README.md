@@ -45,3 +45,5 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 [ported-long-record-case.patch](ported-long-record-case.patch) applies to the outside case of a long record. Its script told a first start by a list that its steps fill, which a resume now restores, so it killed itself at every start.
 
 [ported-schedule-case.patch](ported-schedule-case.patch) applies to the outside case of a schedule after a long stop. It waits for logical time to jump by itself. Both had [a second reading](../loosened-checks.md).
+
+[ported-untrusted-node-case.patch](ported-untrusted-node-case.patch) applies to the outside case of a node with an old authority. Its set-up left a worker down, which `cluster wait` now misses.

@@ -65,6 +65,13 @@ projects = { chemistry = ["chem"] }
 	ada.ok("logout")
 	ada.fails("reprise login", "jobs")
 
+	ada.logIn("1", site, "--config", "twice.json")
+	ada.write("first.json", ada.read("twice.json"))
+	ada.logIn("1", "--config", "twice.json")
+	ada.ok("jobs", "--config", "first.json") // A program that began before the second login goes on,
+	ada.ok("logout", "--config", "twice.json")
+	ada.fails("has been revoked", "jobs", "--config", "first.json") // until the logout.
+
 	mia.contains(mia.logIn("2", site, "--browser"), "In a browser", "maintainer mia")
 	mia.fails("no access to jobs", "status", job)
 	mia.fails("no access to jobs", "token", "create", "ada")

@@ -65,7 +65,9 @@ func newLoginCommand() *cobra.Command {
 			return err
 		}
 		config.User = granted.Info.GetUser()
-		if err := config.Save(path); err != nil {
+		if err := keepForLogout(path); err != nil {
+			return err
+		} else if err := config.Save(path); err != nil {
 			return err
 		} else if !granted.Info.GetRenewable() {
 			out.note("The provider gave no refresh token, so this login ends at %s.", cell(granted.Info.GetExpiresAt()))
@@ -91,32 +93,4 @@ func siteFor(path string, site []string) (client.Config, error) {
 		return config, err
 	}
 	return config, os.MkdirAll(filepath.Dir(path), 0o700)
-}
-
-func newLogoutCommand() *cobra.Command {
-	command := &cobra.Command{Use: "logout", Short: "End your login, also for every program that uses it. Jobs go on", Args: cobra.NoArgs}
-	named, out := configFlag(command), newPrinter(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		path := clientConfigPath(*named)
-		config, err := client.LoadConfig(path)
-		if err != nil {
-			return err
-		} else if config.Token == "" {
-			return out.result(object("logged_out", false), "You are not logged in.")
-		} else if config.Renewal == "" {
-			return fmt.Errorf("%s holds a plain token, and no login; an operator can end it with `reprise token revoke`", path)
-		}
-		api, err := client.New(config.Site())
-		if err != nil {
-			return err
-		}
-		defer api.Close()
-		if _, err := client.CallSignOn(command.Context(), api, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: config.Token, Renewal: config.Renewal}); err != nil {
-			return fmt.Errorf("you are still logged in: %w", err)
-		} else if err := config.Site().Save(path); err != nil {
-			return err
-		}
-		return out.result(object("logged_out", true), "Logged out.")
-	}
-	return command
 }

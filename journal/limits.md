@@ -15,6 +15,7 @@ program the same files, clocks and messages, and demand different things of it. 
 | A false word of a loss | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAFalseWordOfALossCostsEntriesOnlyBesideAStaleDisk` |
 | The end of an absence | [Lost machines](lost-machines.md#absences) | `TestAbsentReplicaStandsInAndIsThenWaitedFor`, `TestAnAbsenceThatCannotEndNamesTheCommandThatEndsIt` |
 | A growth that nobody saw | [The census](census.md#what-goes-unnoticed) | `TestGrownLaneIsNotForkedByItsFounders`, without witnesses |
+| Drained nodes that are down | [Its bug](bugs/a-restart-beside-drained-spares-needs-every-worker.md) | `TestDeadDrainedNodesHoldUpNoStartThatLacksOneWorker` |
 | Clocks that are ahead at a start | [Clocks](clocks.md#what-remains) | `TestAClusterThatStartsBelievesOnlyALikelyStop` |
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
@@ -95,10 +96,18 @@ In one run, three replicas and the workers restart after a power cut. In the oth
 If no file of theirs names the newcomers, the runs are the same. The first must serve, so the second forks, though only two of its five replicas have old disks.
 
 If their files name the newcomers as drained, it is a trade-off: to wait for those would make each power cut after two repairs need an operator. So [most workers may answer for them](bugs/a-lane-that-grew-onto-drained-nodes-forked.md).
-A fork then needs that many workers to have missed the growth or been rolled back, besides the old disks and the replica that missed it. Of three workers that is all, or two if a voter is silent at the start.
+A fork then needs that many workers to have missed the newcomers' return or been rolled back, besides the old disks and the replica that missed it. Of three workers that is all, or two if a voter is silent at the start.
 A worker that was removed while it was down has missed it with a sound disk. And a start does without one silent node of any kind once a worker answers, so files that name just one newcomer are no safer. **The proof covers no case in which a newcomer is named.**
 
 For the same reason, an even lane that loses a replica in a power cut waits if a learner or an undrained spare is silent too. That may have become a fifth voter, beside which two disks may be old.
+
+## Drained nodes that are down
+
+Three replicas and three workers run beside two drained spares. In one run all stop, and the replicas start with workers 1 and 3. In the other, only the machine with replica 3 and worker 3 stops then, and is removed, while replicas 1 and 2 and worker 1 are copied.
+The spares are resumed, and the lane grows to five. After a power cut the copies start, and that machine boots. The same nodes have the same disks in both runs, so the first waits or the second forks.
+The same holds for four replicas beside one spare, where two of four workers share the removed machine. No worker is rolled back then.
+
+No condition on growth helps, since it must be possible without a dead machine. **This proves a trade-off.** We wait, as one command ends that. `TestALaneThatGrewOntoDrainedNodesIsNotForked` has the second run.
 
 ## Clocks that are ahead at a start
 

@@ -81,12 +81,10 @@ type NodeStatus struct {
 	DiskStuck bool `protobuf:"varint,54,opt,name=disk_stuck,json=diskStuck,proto3" json:"disk_stuck,omitempty"`
 	// Of a journal node: the other replicas of its lanes from which it has had no report for 5 s.
 	Unheard []string `protobuf:"bytes,55,rep,name=unheard,proto3" json:"unheard,omitempty"`
-	// Of a journal node: the version of the topology on its disk, or 0.
+	// Of a journal node: the version of the topology on its disk, or 0. Of a worker: the last that resumed a journal node, if it has saved that.
 	SavedTopologyVersion uint64 `protobuf:"varint,56,opt,name=saved_topology_version,json=savedTopologyVersion,proto3" json:"saved_topology_version,omitempty"`
 	// Of a worker: it remembers how far lanes have got, or is too busy to say.
 	Witness bool `protobuf:"varint,57,opt,name=witness,proto3" json:"witness,omitempty"`
-	// Of such a worker: its last save of that failed, or has not ended.
-	WitnessUnsaved bool `protobuf:"varint,58,opt,name=witness_unsaved,json=witnessUnsaved,proto3" json:"witness_unsaved,omitempty"`
 	// Of a node that joined by token: the SHA-256 of its public key, and of the one that a renewal would give it.
 	JoinedKey []byte `protobuf:"bytes,70,opt,name=joined_key,json=joinedKey,proto3" json:"joined_key,omitempty"`
 	NextKey   []byte `protobuf:"bytes,71,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
@@ -369,13 +367,6 @@ func (x *NodeStatus) GetSavedTopologyVersion() uint64 {
 func (x *NodeStatus) GetWitness() bool {
 	if x != nil {
 		return x.Witness
-	}
-	return false
-}
-
-func (x *NodeStatus) GetWitnessUnsaved() bool {
-	if x != nil {
-		return x.WitnessUnsaved
 	}
 	return false
 }
@@ -1797,7 +1788,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xff\v\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd6\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1839,8 +1830,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"disk_stuck\x186 \x01(\bR\tdiskStuck\x12\x18\n" +
 	"\aunheard\x187 \x03(\tR\aunheard\x124\n" +
 	"\x16saved_topology_version\x188 \x01(\x04R\x14savedTopologyVersion\x12\x18\n" +
-	"\awitness\x189 \x01(\bR\awitness\x12'\n" +
-	"\x0fwitness_unsaved\x18: \x01(\bR\x0ewitnessUnsaved\x12\x1d\n" +
+	"\awitness\x189 \x01(\bR\awitness\x12\x1d\n" +
 	"\n" +
 	"joined_key\x18F \x01(\fR\tjoinedKey\x12\x19\n" +
 	"\bnext_key\x18G \x01(\fR\anextKey\x12\x1f\n" +

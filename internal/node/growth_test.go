@@ -3,7 +3,6 @@ package node_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
@@ -11,20 +10,25 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestNodesReportWhatTheirDisksHold(t *testing.T) {
+	tier.RealClock(t)
 	t.Parallel()
-	c := nodetest.New(t, local.Shape{Lanes: 1, Workers: 2})
+	c := nodetest.New(t, local.Shape{Journals: 2, Replicas: 1, Lanes: 1, Workers: 2})
 	ctx, cluster := t.Context(), operator.Cluster{API: c.Client}
 	c.Start(c.Nodes()...)
 	c.Wait(c.Submit(returnsOne, nil))
-	must(t, cluster.Revoke(ctx, "agent-7", time.Now(), false))
+	must(t, cluster.Drain(ctx, c.Nodes()[1], 0))
+	must(t, cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Resume{Resume: "journal-2"}}))
 	historytest.Eventually(t, "every node says what it has saved", func() bool {
 		status, err := cluster.Status(ctx)
 		return err == nil && len(status.Nodes) == len(c.Nodes()) && !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool {
 			id, _ := model.ParseNode(n.Node)
-			return id.Role() == model.Journal && n.SavedTopologyVersion != status.TopologyVersion || id.Role() == model.Worker && (!n.Witness || n.WitnessUnsaved)
+			return id.Role() == model.Journal && n.SavedTopologyVersion != status.TopologyVersion || id.Role() == model.Worker && (!n.Witness || n.SavedTopologyVersion == 0)
 		})
 	})
+	both := &reprisev1.SetReplicas{Nodes: []string{"journal-1", "journal-2"}}
+	must(t, cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Replicas{Replicas: both}}))
 }

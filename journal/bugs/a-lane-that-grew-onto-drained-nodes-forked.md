@@ -8,7 +8,7 @@ Either an operator had made the drain, or the machine had been removed and boote
 **Cause.** A start believed its own disk that a node was drained, and did not ask it whether the lane had grown. Growth waited until all knew of the node's return, but only after a drain for silence, and a removed node never learns.
 
 **Fix.** No replica's disk is believed about a drain. A drained node must answer like any other spare, unless most of the workers that are witnesses answer from folders that are not empty. If no voter is silent, that takes one more, so that one may be rolled back.
-Leaders tell witnesses how many of them run. No lane grows onto a node that was ever drained while [two of them would miss that](growth-went-by-what-nodes-had-not-saved.md), or a journal node has not saved its return.
+Leaders tell witnesses how many of them run. No lane grows onto a node that was ever drained while [two of them](workers-that-failed-missed-a-growth.md), or any journal node, have not saved its return.
 
 **Tests.** `TestALaneThatGrewOntoDrainedNodesIsNotForked` plays it in the replicas' simulator for three growths and every choice of workers. See also `TestALaneGrowsOntoANodeThatAnOperatorResumedOnlyIfThatIsHeard` and `TestDeadDrainedNodesHoldUpNoStartBesideMostWorkers`.
 

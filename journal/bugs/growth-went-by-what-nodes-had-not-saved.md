@@ -6,11 +6,8 @@
 
 **Cause.** Growth asked which topology a journal node had adopted, and whether a worker was up. A start goes by their disks.
 
-**Fix.** Growth waits until each journal node has saved the return, and a node repeats a save of that which failed. A worker counts as down while its witness cannot save, or does not answer.
+**Fix.** Growth waits until each journal node has saved the return, and a node repeats a save of that which failed. [All workers but one](workers-that-failed-missed-a-growth.md) must have saved it too.
 
-**Tests.** `TestGrowthOntoAResumedNodeGoesByWhatDisksHold`, `TestAReturnCountsAsSavedOnceTheDiskHasTakenIt`, `TestAWitnessSaysThatItCouldNotSave`.
+**Tests.** `TestGrowthOntoAResumedNodeGoesByWhatDisksHold`, `TestAReturnCountsAsSavedOnceTheDiskHasTakenIt`, `TestAWorkerReportsAReturnOnlyOnceItsDiskHoldsIt`.
 
 **Cost.** Such growth waits for a journal node whose disk has been failing since before the return. Repairs and moves do not wait.
-
-**Still open.** Workers are judged before the growth, by reports that can be some seconds old. Two that fail about then can still miss it. A fork also needs a replica that missed the return, and so was removed, beside two old disks.
-To close that, a leader must promote the newcomer only once all but one of the workers have saved it as a learner.

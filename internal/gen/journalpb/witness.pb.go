@@ -104,8 +104,10 @@ func (x *LaneRecord) GetWorkers() uint32 {
 type WitnessFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of this layout.
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Lanes         map[uint32]*LaneRecord `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Lanes  map[uint32]*LaneRecord `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Of a worker: the last version of the topology that it knows to have resumed a journal node.
+	ResumedIn     uint64 `protobuf:"varint,3,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *WitnessFile) GetLanes() map[uint32]*LaneRecord {
 	return nil
 }
 
+func (x *WitnessFile) GetResumedIn() uint64 {
+	if x != nil {
+		return x.ResumedIn
+	}
+	return 0
+}
+
 var File_reprise_journal_v1_witness_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_witness_proto_rawDesc = "" +
@@ -165,10 +174,12 @@ const file_reprise_journal_v1_witness_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
 	"\amembers\x18\x03 \x01(\v2\x1b.reprise.journal.v1.MembersR\amembers\x125\n" +
 	"\aabsence\x18\x04 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12\x18\n" +
-	"\aworkers\x18\x05 \x01(\rR\aworkers\"\xc1\x01\n" +
+	"\aworkers\x18\x05 \x01(\rR\aworkers\"\xe0\x01\n" +
 	"\vWitnessFile\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12@\n" +
-	"\x05lanes\x18\x02 \x03(\v2*.reprise.journal.v1.WitnessFile.LanesEntryR\x05lanes\x1aX\n" +
+	"\x05lanes\x18\x02 \x03(\v2*.reprise.journal.v1.WitnessFile.LanesEntryR\x05lanes\x12\x1d\n" +
+	"\n" +
+	"resumed_in\x18\x03 \x01(\x04R\tresumedIn\x1aX\n" +
 	"\n" +
 	"LanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x124\n" +

@@ -99,8 +99,10 @@ type Testimony struct {
 	// The witness first had the record's absence from its disk, which may be an old one.
 	Recalled bool `protobuf:"varint,6,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// Witnesses that have either in common may fail together. Each is unset if it is unknown.
-	Zone          string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
-	Machine       uint64 `protobuf:"fixed64,8,opt,name=machine,proto3" json:"machine,omitempty"`
+	Zone    string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	Machine uint64 `protobuf:"fixed64,8,opt,name=machine,proto3" json:"machine,omitempty"`
+	// As in WitnessFile, but it may be unsaved.
+	ResumedIn     uint64 `protobuf:"varint,9,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *Testimony) GetZone() string {
 func (x *Testimony) GetMachine() uint64 {
 	if x != nil {
 		return x.Machine
+	}
+	return 0
+}
+
+func (x *Testimony) GetResumedIn() uint64 {
+	if x != nil {
+		return x.ResumedIn
 	}
 	return 0
 }
@@ -281,7 +290,7 @@ const file_reprise_mesh_v1_witness_proto_rawDesc = "" +
 	"\x06Attest\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\"\xee\x01\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\"\x8d\x02\n" +
 	"\tTestimony\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x126\n" +
 	"\x06record\x18\x02 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x18\n" +
@@ -291,7 +300,9 @@ const file_reprise_mesh_v1_witness_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x1a\n" +
 	"\brecalled\x18\x06 \x01(\bR\brecalled\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x18\n" +
-	"\amachine\x18\b \x01(\x06R\amachine\"!\n" +
+	"\amachine\x18\b \x01(\x06R\amachine\x12\x1d\n" +
+	"\n" +
+	"resumed_in\x18\t \x01(\x04R\tresumedIn\"!\n" +
 	"\tNodesLost\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x10\n" +
 	"\x0eWitnessPresentB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"

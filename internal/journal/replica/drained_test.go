@@ -26,14 +26,7 @@ func TestALaneThatGrewOntoDrainedNodesIsNotForked(t *testing.T) {
 					backups, stale := c.backUp(), len(all)/2
 					c.sim.Node(all[stale]).Crash()
 					c.sim.Node(workers[0]).Crash()
-					c.wanted = all
-					for _, id := range all[size[0]:] {
-						c.add(id)
-					}
-					c.await(10*time.Second, "the growth", func() bool { h := c.leader(0); return h != nil && len(h.members.GetVoters()) == len(all) })
-					c.settle(time.Second, node(1))
-					c.cutPower()
-					c.sim.Run(time.Second) // for what is in flight
+					c.growTo(all)
 
 					c.wanted, c.drained = nil, all[size[0]:]
 					for _, id := range all[:stale] {
@@ -56,6 +49,46 @@ func TestALaneThatGrewOntoDrainedNodesIsNotForked(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The workers have saved the newcomers' return, which lets the lane grow, and fail before it does.
+func TestWorkersThatFailJustAsALaneGrowsDoNotLetItFork(t *testing.T) {
+	workers := among(worker(1), worker(2), worker(3))
+	for _, size := range [][2]int{{3, 5}, {4, 5}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			c, all := warm(t, 1, size[0], withWorkers), nodes(size[1])
+			backups, stale := c.backUp(), len(all)/2
+			c.sim.Node(all[stale]).Crash()
+			c.resumedIn = 1
+			c.sim.Run(time.Second)
+			for _, id := range workers {
+				c.sim.Node(id).Crash()
+			}
+			c.growTo(all)
+
+			c.wanted, c.drained, c.resumedIn = nil, all[size[0]:], 0
+			for _, id := range slices.Concat(all[:stale], workers[:1]) {
+				c.sim.Node(id).Disk().Restore(backups[id])
+			}
+			c.start(slices.Concat(all[:stale+1], workers)...)
+			c.refuses(node(1), "waiting to hear from")
+			c.start(all...)
+			c.settle(5*time.Second, all...)
+		})
+	}
+}
+
+// growTo lets the lane commit on those nodes, and cuts the power.
+func (c *cluster) growTo(all []model.NodeID) {
+	c.wanted = all
+	for _, id := range all[len(c.founders):] {
+		c.add(id)
+	}
+	c.await(10*time.Second, "the growth", func() bool { h := c.leader(0); return h != nil && len(h.members.GetVoters()) == len(all) })
+	c.settle(time.Second, node(1))
+	c.cutPower()
+	c.sim.Run(time.Second) // for what is in flight
 }
 
 func TestDeadDrainedNodesHoldUpNoStartBesideMostWorkers(t *testing.T) {

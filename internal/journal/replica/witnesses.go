@@ -155,10 +155,14 @@ func (g *Group) answered(node model.NodeID) bool {
 	return g.roll.answers[node] != nil || seen.last >= seen.first+rollCallFor
 }
 
-// workersRuleOutGrowth reports whether so many remember anything that one would know of a growth onto drained nodes, though so many are rolled back.
+// workersRuleOutGrowth reports whether so many remember anything that one would know if a drained node had been resumed, though so many are rolled back.
+// All but one save that before a lane grows onto it.
 func (g *Group) workersRuleOutGrowth(rolledBack int) bool {
 	var informed, running int
 	for node, m := range g.roll.answers {
+		if m.ResumedIn > g.roll.topology {
+			return false
+		}
 		if node.Role() == model.Worker && (m.Record.GetIndex() > 0 || m.Record.GetWorkers() > 0) {
 			informed, running = informed+1, max(running, int(m.Record.Workers))
 		}

@@ -25,10 +25,15 @@ func nodes(count int) (ids []model.NodeID) {
 	return ids
 }
 
+func (c *cluster) topology() *journalpb.Topology {
+	return &journalpb.Topology{Nodes: convert(nodes(7), func(id model.NodeID) *journalpb.JournalNode {
+		return &journalpb.JournalNode{Id: uint32(id), ResumedIn: c.resumedIn}
+	})}
+}
+
 func (c *cluster) spawnWitness(n *simnet.Node, log *wal.Log) {
 	n.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
-		all := convert(nodes(7), func(id model.NodeID) *journalpb.JournalNode { return &journalpb.JournalNode{Id: uint32(id)} })
-		return witness.New(env, n.Disk(), func() *journalpb.Topology { return &journalpb.Topology{Nodes: all} }).Beside(log, new(witness.Callers)).In(c.placeOf(n.ID()))
+		return witness.New(env, n.Disk(), c.topology).Beside(log, new(witness.Callers)).In(c.placeOf(n.ID()))
 	})
 }
 

@@ -156,7 +156,7 @@ func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 	}
 	present := p.next.Lanes[set.Lane].Replicas
 	for _, id := range target {
-		if len(target) > len(present) && !slices.Contains(present, id) && !p.awaitReturnKnown(id) {
+		if len(target) > len(present) && !p.awaitReturnKnown(id) { // A present one may have come by a move, which does not wait.
 			return nil
 		}
 	}

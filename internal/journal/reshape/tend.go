@@ -163,7 +163,7 @@ func (p *plan) undrain(id uint32) {
 	p.next.Drained = without(p.next.Drained, id)
 }
 
-// awaitReturnKnown reports whether a lane may grow onto a node. A starting replica does without a drained node on the word of most workers.
+// awaitReturnKnown reports whether a lane may grow, if it then has that node. A starting replica does without a drained node on the word of most workers.
 // If it and they had missed this node's return, they could fork the lane, together with the further stale disk that growth allows.
 func (p *plan) awaitReturnKnown(id uint32) bool {
 	if p.journal(id).ResumedIn == 0 {
@@ -171,7 +171,7 @@ func (p *plan) awaitReturnKnown(id uint32) bool {
 	}
 	for _, other := range p.next.Nodes {
 		if p.node(other.Id).GetSavedTopologyVersion() < p.journal(id).ResumedIn {
-			p.await("%s may not know that %s is back, so no lane can grow onto that yet; start %[1]s, mend its disk, or `reprise cluster remove` it", name(other.Id), name(id))
+			p.await("%s may not know that %s is back, so no lane with that node can grow yet; start %[1]s, mend its disk, or `reprise cluster remove` it", name(other.Id), name(id))
 			return false
 		}
 	}
@@ -180,12 +180,12 @@ func (p *plan) awaitReturnKnown(id uint32) bool {
 	first := witness.Of(p.next, nil)
 	for _, node := range p.status.Nodes {
 		worker, _ := model.ParseNode(node.Node)
-		if worker.Role() == model.Worker && (node.Witness || slices.Contains(first, worker)) && (!node.Up || node.WitnessUnsaved) {
+		if worker.Role() == model.Worker && (node.Witness || slices.Contains(first, worker)) && node.SavedTopologyVersion < p.journal(id).ResumedIn {
 			missing = append(missing, node.Node)
 		}
 	}
 	if len(missing) >= witness.Fewest {
-		p.await("%s would not hear that a lane has grown onto %s, which was once drained; start them, mend their disks, or `reprise cluster remove` them", strings.Join(missing, ", "), name(id))
+		p.await("%s may not know that %s is back, so no lane with that node can grow yet; start them, mend their disks, or `reprise cluster remove` them", strings.Join(missing, ", "), name(id))
 		return false
 	}
 	return true
@@ -214,9 +214,12 @@ func Notes(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, n
 		notes = append(notes, fmt.Sprintf("%s has a lease to stop, until it has restarted and caught up, or for another %v", lease.Name, max(left(lease.Until), 0)))
 	}
 	p := &plan{next: proto.CloneOf(topology), status: status}
-	var replaced, waiting []string
+	var replaced, waiting, stopped []string
 	why := p.holdsBack(now)
 	for _, node := range topology.Nodes {
+		if p.silent(node.Id) && slices.Contains(topology.Drained, node.Id) {
+			stopped = append(stopped, name(node.Id))
+		}
 		switch {
 		case !p.silent(node.Id) || p.leased(node.Id):
 		case replicates(topology, node.Id):
@@ -230,6 +233,9 @@ func Notes(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, n
 	}
 	if len(replaced) > 0 {
 		notes = append(notes, fmt.Sprintf("the cluster has drained %s for silence, and takes back any that returns; `reprise cluster remove` those that are gone for good", strings.Join(replaced, ", ")))
+	}
+	if len(stopped) > 1 || len(stopped) > 0 && slices.ContainsFunc(topology.Lanes, func(lane *journalpb.LaneConfig) bool { return len(lane.Replicas)%2 == 0 }) {
+		notes = append(notes, fmt.Sprintf("if all nodes restart and a worker is missing, lanes may wait for %s, though drained; keep drained journal nodes running, or `reprise cluster remove` them", strings.Join(stopped, ", ")))
 	}
 	if len(waiting) > 0 && why != "" {
 		notes = append(notes, fmt.Sprintf("the replicas of %s are not replaced, as %s", strings.Join(waiting, ", "), why))

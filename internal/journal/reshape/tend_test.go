@@ -265,7 +265,7 @@ func TestALaneGrowsOntoANodeThatAnOperatorResumedOnlyIfThatIsHeard(t *testing.T)
 	(&plan{next: c.topology}).undrain(c.topology.Nodes[4].Id)
 	c.topology.Version++
 	for down, want := range map[string]string{
-		"journal-3": "journal-3 may not know that journal-5 is back", "worker-1 worker-3": "worker-1, worker-3 would not hear", "worker-3": "",
+		"journal-3": "journal-3 may not know that journal-5 is back", "worker-1 worker-3": "worker-1, worker-3 may not know", "worker-3": "",
 	} {
 		status := c.survey()
 		status.Nodes = slices.DeleteFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return strings.HasPrefix(n.Node, "worker") })
@@ -290,11 +290,12 @@ func TestGrowthOntoAResumedNodeGoesByWhatDisksHold(t *testing.T) {
 	}{
 		"the return is only in memory": {"journal-3", func(n *node) { n.SavedTopologyVersion-- }, "journal-3 may not know"},
 		"a spare saved it and stopped": {"journal-6", func(n *node) { n.Up, n.TopologyVersion = false, 0 }, ""},
-		"two of five are down":         {"worker-4 worker-5", func(n *node) { n.Up = false }, "worker-4, worker-5 would not hear"},
-		"two cannot save":              {"worker-2 worker-3", func(n *node) { n.WitnessUnsaved = true }, "worker-2, worker-3 would not hear"},
-		"one cannot save":              {"worker-2", func(n *node) { n.WitnessUnsaved = true }, ""},
-		"two recruits are down":        {"worker-6 worker-7", func(n *node) { n.Up, n.Witness = false, true }, "worker-6, worker-7 would not hear"},
-		"two other workers are down":   {"worker-6 worker-7", func(n *node) { n.Up = false }, ""},
+		"two of five were down":        {"worker-4 worker-5", func(n *node) { n.Up, n.SavedTopologyVersion = false, 0 }, "worker-4, worker-5 may not know"},
+		"two saved it and stopped":     {"worker-4 worker-5", func(n *node) { n.Up = false }, ""},
+		"two have yet to save it":      {"worker-2 worker-3", func(n *node) { n.SavedTopologyVersion-- }, "worker-2, worker-3 may not know"},
+		"one has yet to save it":       {"worker-2", func(n *node) { n.SavedTopologyVersion-- }, ""},
+		"two recruits lack it":         {"worker-6 worker-7", func(n *node) { n.SavedTopologyVersion, n.Witness = 0, true }, "worker-6, worker-7 may not know"},
+		"two other workers lack it":    {"worker-6 worker-7", func(n *node) { n.SavedTopologyVersion = 0 }, ""},
 	} {
 		c := newTended(t, 6)
 		c.topology.Version++
@@ -315,12 +316,20 @@ func TestGrowthOntoAResumedNodeGoesByWhatDisksHold(t *testing.T) {
 	}
 }
 
+func TestGrowthWaitsAlsoForTheReturnOfANodeThatCameByAMove(t *testing.T) {
+	c := newTended(t, 4)
+	c.topology.Nodes[2].ResumedIn = c.topology.Version
+	if next, why, err := Step(c.topology, c.survey(), onNodes(1, 2, 3, 4)); err != nil || next != nil || !strings.Contains(why, "may not know that journal-3 is back") {
+		t.Errorf("it grows: %t, and waits for %q; %v", next != nil, why, err)
+	}
+}
+
 func TestRepairTakesAResumedSpareWhoeverHasMissedItsReturn(t *testing.T) {
 	c := newTended(t, 4)
 	c.topology.Nodes[3].ResumedIn = c.topology.Version
 	c.distort = func(s *reprisev1.GetClusterResponse) {
 		for _, node := range s.Nodes {
-			node.SavedTopologyVersion, node.WitnessUnsaved = 0, true
+			node.SavedTopologyVersion = 0
 		}
 	}
 	c.silence(1)
@@ -363,5 +372,18 @@ func TestAZoneThatARepairHasCrowdedIsMendedOnceAnotherHasANode(t *testing.T) {
 	}
 	if c.change(balancing, ""); MendsZones(c.survey()) {
 		t.Error("the lanes are spread")
+	}
+}
+
+func TestDrainedNodesThatAStartMayWaitForAreNoted(t *testing.T) {
+	c := newTended(t, 5)
+	c.silence(4)
+	c.pass(6 * time.Minute)
+	one := strings.Join(Notes(c.topology, c.survey(), 0), "\n")
+	c.silence(4, 5)
+	c.pass(6 * time.Minute)
+	two := strings.Join(Notes(c.topology, c.survey(), 0), "\n")
+	if strings.Contains(one, "lanes may wait") || !strings.Contains(two, "lanes may wait for journal-4, journal-5") {
+		t.Errorf("it says %q of one, and %q of two", one, two)
 	}
 }

@@ -47,7 +47,7 @@ func Drained(topology *journalpb.Topology) (nodes []model.NodeID) {
 	return nodes
 }
 
-// Fewest is the least that Most can be. No lane grows onto a node that was once drained while that many would miss it.
+// Fewest is the least that Most can be. No lane grows onto a node that was once drained while that many have not saved its return.
 const Fewest = 2
 
 // Most is how many of so many workers can tell a starting replica that its lane has not grown onto drained nodes.

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -71,6 +72,8 @@ type Witness struct {
 	recalled map[uint32]*journalpb.Absence
 	zone     string
 	machine  uint64
+	// resumedIn is as in the file, which has savedResumedIn so far.
+	resumedIn, savedResumedIn uint64
 
 	// recruited says that some lane has addressed this run.
 	recruited bool
@@ -94,16 +97,20 @@ type tick struct{}
 // Describe asks a witness for its Condition. None comes while it waits for its disk.
 type Describe struct{}
 
-// Condition says whether a witness has been told of any lane, and whether its last save failed.
-type Condition struct{ Informed, Unsaved bool }
+// Condition says whether a witness has been told of any lane, and the last return of a drained node that its disk holds.
+type Condition struct {
+	Informed  bool
+	ResumedIn uint64
+}
 
 // New starts a witness from what the node's disk holds. topology returns the latest that the node knows.
 func New(env actor.Env, files disk.FS, topology func() *journalpb.Topology) *Witness {
 	w := &Witness{env: env, disk: files, topology: topology, lanes: map[uint32]*journalpb.LaneRecord{}, callers: new(Callers)}
 	if saved, err := load(files); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		env.Log().Warn("cannot read what this node has witnessed; the lanes' leaders will tell it again", "error", err)
-	} else if saved.GetLanes() != nil {
-		w.lanes = saved.Lanes
+	} else {
+		maps.Copy(w.lanes, saved.GetLanes())
+		w.resumedIn, w.savedResumedIn = saved.GetResumedIn(), saved.GetResumedIn()
 	}
 	w.recalled = map[uint32]*journalpb.Absence{}
 	for lane, record := range w.lanes {
@@ -180,9 +187,10 @@ func (w *Witness) Receive(from actor.Addr, msg any) {
 			w.callers.hear(from.Node, w.env.Uptime())
 		}
 	case Describe:
-		w.env.Send(from, Condition{Informed: len(w.lanes) > 0, Unsaved: w.unsaved})
+		w.env.Send(from, Condition{Informed: len(w.lanes) > 0, ResumedIn: w.savedResumedIn})
 	case tick:
 		w.callers.expire(w.env.Uptime())
+		w.noteReturns()
 		w.showPresence()
 		actor.OnBeat(w.env, tickEvery, tick{})
 	}
@@ -197,6 +205,18 @@ func (w *Witness) note(lane uint32, told *journalpb.LaneRecord) {
 	w.lanes[lane], w.dirty = merged, true
 	if merged.Term != known.GetTerm() || merged.Absence != known.GetAbsence() || !proto.Equal(merged.Members, known.GetMembers()) {
 		w.saveAt = 0
+	}
+}
+
+// noteReturns keeps a worker from answering for a drained node that has been resumed. A lane may grow onto that while the worker is down.
+func (w *Witness) noteReturns() {
+	if w.env.Self().Node.Role() != model.Worker {
+		return
+	}
+	for _, node := range w.topology().Nodes {
+		if node.ResumedIn > w.resumedIn {
+			w.resumedIn, w.dirty, w.saveAt = node.ResumedIn, true, 0
+		}
 	}
 }
 
@@ -225,7 +245,7 @@ func (w *Witness) Flush() {
 	}
 	for _, q := range w.asked {
 		lane, _ := q.from.Port.Lane()
-		m := &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved}
+		m := &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved, ResumedIn: w.resumedIn}
 		if workers := w.lanes[uint32(model.ControlLane)].GetWorkers(); m.Record == nil && workers > 0 {
 			m.Record = &journalpb.LaneRecord{Workers: workers} // It has not been wiped, so the lane is new.
 		}
@@ -243,10 +263,13 @@ func (w *Witness) Flush() {
 
 // save writes the file, if need be in the room of the spare.
 func (w *Witness) save() error {
-	data := model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes})
+	data := model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes, ResumedIn: w.resumedIn})
 	err := disk.WriteChecked(w.disk, fileName, data)
 	if err != nil && w.disk.Remove(spareName) == nil {
 		w.hasSpare, err = false, disk.WriteChecked(w.disk, fileName, data)
+	}
+	if err == nil {
+		w.savedResumedIn = w.resumedIn
 	}
 	if !w.hasSpare {
 		w.hasSpare = takeRoom(w.disk, max(roomBytes-len(data), 0)) == nil

@@ -29,16 +29,21 @@ func TestAWitnessSavesOnADiskThatFilledBeforeItsFirstSave(t *testing.T) {
 	}
 }
 
-func TestAWitnessSaysThatItCouldNotSave(t *testing.T) {
+func TestAWorkerReportsAReturnOnlyOnceItsDiskHoldsIt(t *testing.T) {
 	env, files := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Worker, 1), Port: actor.PortWitness}), disk.NewMem(1)
-	w := New(env, files, func() *journalpb.Topology { return new(journalpb.Topology) })
-	leader := actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.LanePort(1)}
-	w.Receive(leader, Describe{})
+	run := func(resumedIn uint64) uint64 {
+		w := New(env, files, func() *journalpb.Topology {
+			return &journalpb.Topology{Nodes: []*journalpb.JournalNode{{ResumedIn: resumedIn}}}
+		})
+		w.Receive(env.Self(), tick{})
+		w.Flush()
+		w.Receive(env.Self(), Describe{})
+		return actortest.Take[Condition](env)[0].ResumedIn
+	}
 	files.SetCapacity(1)
-	w.Receive(leader, &meshpb.Attest{Record: &journalpb.LaneRecord{Term: 1, Index: 1}})
-	w.Flush()
-	w.Receive(leader, Describe{})
-	if said := actortest.Take[Condition](env); len(said) != 2 || said[0] != (Condition{}) || said[1] != (Condition{Informed: true, Unsaved: true}) {
-		t.Errorf("it said %+v", said)
+	full := run(7)
+	files.SetCapacity(1 << 20)
+	if saved, restarted := run(7), run(0); full != 0 || saved != 7 || restarted != 7 {
+		t.Errorf("it reports %d on a full disk, %d with room, and %d after a restart", full, saved, restarted)
 	}
 }

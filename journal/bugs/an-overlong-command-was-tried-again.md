@@ -4,8 +4,9 @@
 
 **Found by.** CI.
 
-**Cause.** Not shown. By reading, the first tries began late or stood still. The agent then [does not blame the command](../limits.md#pythons-lock), so the session tries again, and the test does not allow for that.
+**Cause.** The test was wrong. A try that loses a tenth of its window to a late start or a pause [is not blamed](../limits.md#pythons-lock), since the command may fit a whole one. Here that is 100 ms, and twelve starts on a shared machine were 2 to 49 ms late.
+The agent cannot tell such a try from that of `test_a_command_is_not_blamed_for_its_providers_pause`, which must be repeated.
 
-**Fix.** None. The test is unchanged, and can fail by chance.
+**Fix.** The test still demands exactly one run, of a session whose first try was not held up. In any other, no try may follow the blame.
 
-**Test.** That test.
+**Test.** That test, and `TestACommandIsBlamedOnlyIfItHadNineTenthsOfItsWindow`, which pins on a fake clock which tries are excused.

@@ -86,6 +86,8 @@ class Scripted(provider.Device):
         if fit := program.get("estimates", {}).get(str(command.shots)):
             raise ValueError(f"too long for its window; shots that fit: {fit}")
         time.sleep(program.get("sleep", 0))
+        if "stalls" in program:
+            return self.stall(command, program["stalls"])
         for _ in range(command.shots * program.get("times", 1) if "shot" in program else 0):
             command.shot(**program["shot"])
         for power in program.get("powers", ()):
@@ -111,6 +113,16 @@ class Scripted(provider.Device):
         if isinstance(each, list):
             return each * command.shots
         return {key: [value] * command.shots for key, value in each.items()} | program.get("once", {})
+
+    def stall(self, command, stalls):
+        """Shots and samples name their piece. Some pieces stand still after so many shots, until their window ends."""
+        piece = command.id.split(".")[2]
+        for _ in range(command.shots)[: stalls.get(piece)]:
+            command.shot(piece=piece)
+        if piece in stalls:
+            command.abandoned.wait()
+            command.check()
+        return {"samples": [piece] * command.shots}
 
     def check(self):
         return provider.Status(provider.DeviceTarget(shot_seconds=0.001))

@@ -74,6 +74,14 @@ def test_a_shot_keeps_all_that_its_device_says(run):
     assert outcome.value == {"samples": [1] * MANY}
 
 
+@pytest.mark.parametrize("stalls", [{"2": 100}, {"2": 100, "4": 7}, {"5": 100}, {"12": 225}, {"19": 175}])
+def test_a_piece_that_loses_its_outcome_is_taken_again(run, stalls):
+    outcome = run("scripted", {"stalls": stalls}, MANY, stream=True)
+    assert outcome.error is None
+    assert [shot["shot"] for shot in outcome.shots] == list(range(MANY))
+    assert [shot["piece"] for shot in outcome.shots] == outcome.value["samples"]
+
+
 @pytest.mark.parametrize("shot", [{"bits": "1"}, {"volts": 1}])
 def test_an_outcome_of_one_piece_is_as_its_device_gave_it(run, shot):
     assert run("scripted", {"shot": shot, "once": {"counts": {"up": 2}}}, 2, stream=True).counts == {"up": 2}

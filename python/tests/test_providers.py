@@ -108,9 +108,16 @@ def test_readout_is_not_corrected_afterwards_if_qubits_may_have_moved(client, la
 
 
 def test_a_command_that_outlasts_its_window_is_tried_once(client, dial):
-    before = len(dial.runs())
-    with client.session("dial/dial", 1) as session:
-        assert "needs more than its window of 1 s" in session.submit([{"wait": 1}], shots=1).result(60)[0].error
+    blame = "device_error: the command needs more than its window of 1 s"
+    for _ in range(20):  # A busy machine can take a tenth of the window, and that try rightly does not count.
+        before = len(dial.runs())
+        with client.session("dial/dial", 1) as session:
+            (outcome,) = session.submit([{"wait": 1}], shots=1).result(60)
+        errors = [command.error for command in session.job.commands()]
+        assert blame not in errors[:-1]
+        if errors == [blame]:
+            break
+    assert (errors, outcome.error) == ([blame], blame)
     with client.book("dial/dial", 60) as booking, pytest.raises(reprise.DeviceError, match=r"100 s, .* fit: 5400"):
         booking.run({"step": 1}, shots=10_000, timeout=30)
     assert len(dial.runs()) == before + 1

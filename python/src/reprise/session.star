@@ -52,8 +52,11 @@ REQUEST_BYTES = 1024
 # These errors say that the window is gone, and nothing about the command.
 WINDOW_LOST = ("revoked", "window_ended", "window_missed", "outcome_unknown")
 
+# These say nothing about its shots either, so others in their place are a fair sample.
+CUT_OFF = WINDOW_LOST + ("device_timeout",)
+
 # These say that another try may work.
-TRANSIENT = WINDOW_LOST + ("device_timeout", "mailbox_full")
+TRANSIENT = CUT_OFF + ("mailbox_full",)
 
 # A device that refuses a command as too long or too large ends its error with this, and a number.
 SHOTS_THAT_FIT = "shots that fit: "
@@ -71,8 +74,9 @@ def no_progress():
     """Of the shots that are "done", the outcomes of pieces have "covered" some, each with the same "sums".
 
     They came "singly" or not, and are "bare" if one of them had no bits. The device has "left_out" others. So many "parts" have been sent.
+    The first "cuts" are the errors of pieces that gave shots and no outcome.
     """
-    return dict(done = 0, left_out = 0, parts = 0, spare = False, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
+    return dict(done = 0, cuts = [], left_out = 0, parts = 0, spare = False, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
 
 def tasks_of(request):
     """A request may have thousands, so each gets the rest of its entries only as it is begun."""
@@ -81,12 +85,12 @@ def tasks_of(request):
 def begun(task):
     """A task asks for at "most" so many of its command's shots at once, which may grow back to "regain". It is "oversized" if one of them fits in no reply.
 
-    It has had so many "moves" that threw shots away.
+    It has had so many "moves" that threw shots away, and is "restarted" if it began again for want of a piece's outcome.
     """
     if "done" in task:
         return task
     command = task["command"]
-    task = dict(task, attempts = 0, moves = 0, oversized = False, most = command["shots"], regain = 0, device = None, **no_progress())
+    task = dict(task, attempts = 0, moves = 0, restarted = False, oversized = False, most = command["shots"], regain = 0, device = None, **no_progress())
     if "begun" in command:
         task.update(command["begun"], done = command["begun"]["rows"] * command["shots"])
     return task
@@ -234,7 +238,8 @@ def shots_wanted(task):
 def start_piece(args, request, task, window):
     """Runs the next piece of a task."""
     command, stream = task["command"], request.value["stream"]
-    if (task["done"] or task["spare"]) and task["device"] != window.device:  # one result never mixes two devices
+    keeps_shots = task["done"] or task["spare"]
+    if (keeps_shots and task["device"] != window.device) or (task["singly"] and not keeps_shots):  # one result never mixes two devices, or two tries
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
         task.update(no_progress(), under = [])
     asked = min(shots_wanted(task) - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
@@ -290,6 +295,23 @@ def as_piece(request, task, value):
     task["sums"] = sums
     return None if value == None else kept, [json.encode(key) for key in unjoinable]
 
+def note_cut(task, error, counts):
+    """Is for a piece that gave shots and no outcome. If outcomes are added up, it counts whole or not at all, like one that is not streamed."""
+    if error not in CUT_OFF or not (task["sums"] or task["restarted"]):
+        task["cuts"] = task["cuts"][:1] + [error]
+        return
+    task["done"] = task["before"]
+    if error == "window_ended" and counts:
+        task.update(most = max(task["asked"] // PIECES, 1), regain = max(task["regain"], task["asked"] // 2))
+
+def restart(request, task):
+    """Only a first outcome shows that a lost one is needed. The task begins again, unless that costs over two pieces, and this says whether it does."""
+    if len(task["cuts"]) != 1 or task["cuts"][0] not in CUT_OFF:
+        return False
+    flush_shots(request, task)  # the client keeps them if no window is to be had
+    task.update(restarted = True, done = 0)
+    return True
+
 def take_value(request, task, value):
     """Takes the outcome of a piece that did not fail. Returns what is left of it to send, and an error or None."""
     wanted, came = shots_wanted(task), task["done"] - task["before"]
@@ -302,6 +324,8 @@ def take_value(request, task, value):
     in_pieces = task["before"] > 0 or task["done"] < shots_wanted(task)
     if in_pieces:
         value, unjoinable = as_piece(request, task, value)
+        if unjoinable and task["singly"] and restart(request, task):
+            return None, None
         if unjoinable:
             return None, "limit: the command had to run in pieces, and there is no rule to join %s; take fewer shots, or a longer window" % ", ".join(unjoinable)
     return send_parts(request, task, value, always = in_pieces)
@@ -345,6 +369,8 @@ def take_outcome(args, request, task, m, error, counts):
         task.update(most = max(task["done"] - task["before"], task["asked"] // PIECES), regain = 0)
     if task["done"] > wanted:
         error = "device_error: it gave %d of %d shots singly" % (task["done"], wanted)
+    if task["done"] > task["before"]:
+        note_cut(task, error, counts)
     if error in TRANSIENT and task["done"] == wanted:  # only the outcome is missing, so the last shot is taken again
         task.update(done = wanted - 1, spare = error == "mailbox_full" and task["singly"])  # a large one is likelier to fill the mailbox, so that one stays
         task["singly"] = task["singly"] and (task["spare"] or task["done"] > 0)

@@ -7,6 +7,7 @@ import numpy as np
 import psutil
 import pytest
 from qiskit import QuantumCircuit, transpile
+from qiskit.circuit import BreakLoopOp, ContinueLoopOp
 from qiskit.exceptions import QiskitError
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.providers.fake_provider import GenericBackendV2
@@ -102,3 +103,19 @@ def test_a_script_of_an_earlier_release_plans_as_it_did(monkeypatch):
     planner = Planner({"resilience_level": 1, "default_shots": 100})
     plan, (command,) = planner.plan(0, EstimatorPub.coerce((QuantumCircuit(1), "Z")))
     assert plan["twirls"] == 2 and IN_PLACE_MARK not in command.program
+
+
+@pytest.mark.parametrize("physical", [False, True])
+@pytest.mark.parametrize(("name", "jump"), [("break_loop", BreakLoopOp), ("continue_loop", ContinueLoopOp)])
+def test_a_loop_with_a_jump_is_not_routed(name, jump, physical):
+    backend = GenericBackendV2(3, coupling_map=CouplingMap.from_line(3), control_flow=True)
+    backend.target.add_instruction(jump, name=name)
+    triangle, swap = listing([0, 1], [1, 2], [0, 2], physical=physical), [{"name": "swap", "qubits": [0, 1]}]
+
+    def translate(before, body):
+        loop = {"name": "for_loop", "count": 2, "body": [*body, {"name": name}]}
+        return Translation.of(backend, triangle | {"instructions": [*before, loop]}, "loop", False).here()
+
+    assert "for_loop" in translate([*triangle["instructions"], *swap], swap).count_ops()
+    with pytest.raises(QiskitError, match="cannot be routed"):
+        translate([], triangle["instructions"])

@@ -11,14 +11,16 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
 from qiskit import QuantumCircuit
+from qiskit.circuit import ControlFlowOp, Operation
+from qiskit.dagcircuit import DAGCircuit
 from qiskit.exceptions import QiskitError
 from qiskit.providers import BackendV2
-from qiskit.transpiler import Target, TranspilerError, generate_preset_pass_manager
+from qiskit.transpiler import PassManager, Target, TranspilerError, generate_preset_pass_manager
 
 from .. import provider
 from .._wire import Json
@@ -61,10 +63,10 @@ class Translation:
         if not (self.listing["physical"] or self.in_place):
             placing = generate_preset_pass_manager(1, **options)
             placing.init, placing.optimization = passes.init, None
-            return placing.run(circuit)
+            return _routed(placing, circuit)
         options |= {"initial_layout": range(circuit.num_qubits), "routing_method": "none" if self.in_place else None}
         try:
-            return generate_preset_pass_manager(0, **options).run(circuit)
+            return _routed(generate_preset_pass_manager(0, **options), circuit)
         except TranspilerError as error:
             if not self.in_place:
                 raise
@@ -94,6 +96,32 @@ class Translation:
             if isinstance(result := pickle.load(made), str):
                 raise QiskitError(result)
             return self.here() if result is None else result
+
+
+def _routed(passes: PassManager, circuit: QuantumCircuit) -> QuantumCircuit:
+    """Qiskit undoes a loop's swaps at the end of its body, so a jump would leave qubits in each other's places."""
+    own = _swaps_beside_jumps(each.operation for each in circuit.data if each.is_control_flow())
+
+    def check(dag: DAGCircuit, **_: object) -> None:
+        if sum(_swaps_beside_jumps(node.op for node in dag.control_flow_op_nodes())) > sum(own):
+            raise QiskitError("a loop with break or continue cannot be routed; put its gates on coupled qubits")
+
+    return passes.run(circuit, callback=check if own else None)
+
+
+def _within(operations: Iterable[Operation]) -> Iterator[Operation]:
+    """Yields them, and all that their blocks hold."""
+    for each in operations:
+        yield each
+        if isinstance(each, ControlFlowOp):
+            yield from _within(inner.operation for block in each.blocks for inner in block.data)
+
+
+def _swaps_beside_jumps(operations: Iterable[Operation]) -> list[int]:
+    """Counts those in each loop that has a jump."""
+    loops = (each for each in _within(operations) if each.name in ("for_loop", "while_loop"))
+    named = ([each.name for each in _within([loop])] for loop in loops)
+    return [names.count("swap") for names in named if "break_loop" in names or "continue_loop" in names]
 
 
 def _joins(instructions: Sequence[Json] | None) -> int:

@@ -246,3 +246,14 @@ def test_sessions_whose_results_are_unread_keep_few_threads(client, monkeypatch)
         session.close()
     eventually(lambda: sum(thread.name == "reprise-replies" for thread in set(threading.enumerate()) - earlier) <= 20)
     assert all(batch.result(60)[0].ok for batch in batches)
+
+
+def test_a_session_does_not_expire_while_a_batch_is_arriving(client):
+    session = client.session(expire=5)
+    command = {"program": BELL, "inputs": None, "shots": 1, "label": None}
+    piece = {"commands": [command], "total": 2, "stream": False}
+    session.job.send(piece | {"first": 0, "later": 2000}, tag=7)
+    client.submit(source="def main(args): sleep(6)").wait(60)
+    session.job.send(piece | {"first": 1, "later": 0}, tag=7)
+    assert "expired" in session.job.wait(50).error
+    assert sum(not each.error for each in session.job.commands()) == 2

@@ -75,7 +75,10 @@ def take_news(room, queue, news):
         room["free"] += news["retired"]
         queue["requests"] -= 1
         queue.update(ran = queue["ran"] or "ran" in news, error = queue["error"] or news.get("error"))
-    if queue["closing"] or "expired" in news:
+    due = max([0.0] + [kept["until"] for kept in room["kept"].values()])
+    if "expired" in news and due > now() and not queue["closing"]:
+        send(queue["pid"], {"due": due})
+    elif queue["closing"] or "expired" in news:
         end_if_idle(queue, "closed" if queue["closing"] else "expired")
 
 def failure_of(queue, args):

@@ -564,10 +564,13 @@ def serve(args, window, door):
             return m.value["close"]
         elif "absent" in m.value or "down" in m.value:
             put_off(state, m)
+        elif "due" in m.value:  # the door awaits the rest of a batch until then
+            state["due"] = m.value["due"]
+            continue
         elif "cancel" in m.value:
             cancel_queued(state, m.tag)
         elif "commands" in m.value:
             run_batch(state, args, m)
         else:
             answer_hold(state, m, hold(state, args, m))
-        state["active"] = now()
+        state.update(active = now(), due = 0.0)

@@ -239,7 +239,7 @@ def note_open(state):
         state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog, seen = None):
-    return {"seen": seen, "window": None, "asked": None, "cramped": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "absent": False, "pace": 0.0, "active": now()}
+    return {"seen": seen, "window": None, "asked": None, "cramped": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "absent": False, "pace": 0.0, "due": 0.0, "active": now()}
 
 def recv_until(time):
     return recv(timeout = min(max(time - now(), 0.0), LONGEST_WAIT))
@@ -260,7 +260,7 @@ def next_message(state, args):
             return m
         let_go(state, args, "idle" if args["renew"] else "window_ended")
         state["active"] = now()
-    return recv_until(state["active"] + args["expire"])
+    return recv_until(max(state["active"] + args["expire"], state["due"]))
 
 def book_together(args):
     return book([each["device"] for each in args["together"]], args["seconds"], at = args["at"])

@@ -9,5 +9,3 @@
 **Fix.** An heir's record counts only if the ancestor lacks something that the record lets go.
 
 **Test.** `TestAnHeirThatDeletedNothingLeavesItsParentAsItWas`.
-
-**Limit.** An ancestor still passes for swept if it is damaged before that horizon, or never archived a segment of some lane.

@@ -16,6 +16,40 @@ import (
 // A lineage deletes from the ancestors that it continues, and keeps the record and its extracts to itself.
 // So before a second heir goes on from such an ancestor, the ancestor is given both.
 
+// sweptFolder has a copy of each record under which a lineage has gone on to delete from its ancestors. The record alone cannot tell, since
+// an heir with a cousin spares those that it names. Nor can what they lack, since they may be damaged.
+const sweptFolder = "swept/"
+
+func reachesAncestors(line []*Archive) bool { return len(line) > 1 && !line[1].isCopy }
+
+// noteSweep comes before a record deletes anything from a line of lineages.
+func (a *Archive) noteSweep(ctx context.Context, h *historypb.Horizon, line []*Archive) error {
+	if !reachesAncestors(line) {
+		return nil
+	}
+	return a.ensureRecord(ctx, sweptFolder, h)
+}
+
+// lastSweep returns the latest record under which the lineage has deleted from its ancestors, or nil.
+func (a *Archive) lastSweep(ctx context.Context) (*historypb.Horizon, error) {
+	if h, err := a.recordIn(ctx, sweptFolder); h != nil || err != nil {
+		return h, err
+	}
+	// Format 1 left no note, and reached every ancestor of a lineage without cousins.
+	h, err := a.ownHorizon(ctx)
+	if h.GetFormat() != 1 {
+		return nil, err
+	}
+	others, err := a.lineageIDs(ctx)
+	for holder := a; err == nil && holder != nil && holder.location == a.location; _, holder = holder.descent() {
+		err, others = holder.connect(ctx), slices.DeleteFunc(others, func(id string) bool { return id == holder.Lineage() })
+	}
+	if err != nil || len(others) > 0 {
+		return nil, err
+	}
+	return h, nil
+}
+
 // ErrSwept marks a lineage whose whole history lies before the horizon of an heir.
 var ErrSwept = errors.New("a later lineage has moved the horizon past its end")
 
@@ -55,11 +89,10 @@ func (a *Archive) recordOver(ctx context.Context, lineage string) (*historypb.Ho
 		return nil, err
 	}
 	defer heir.Close()
-	h, err := heir.ownHorizon(ctx)
 	if lineage == a.Lineage() {
-		return h, err
+		return heir.ownHorizon(ctx)
 	}
-	// Format 1 names no ancestors, and may have swept them all.
+	h, err := heir.lastSweep(ctx)
 	for holder := heir; err == nil && h != nil && holder != nil && holder.location == a.location; _, holder = holder.descent() {
 		if holder.Lineage() == a.Lineage() && (h.Format == 1 || slices.Contains(h.Continued, a.Lineage())) {
 			if err := a.missExpired(ctx, h); !IsLoss(err) {
@@ -72,8 +105,7 @@ func (a *Archive) recordOver(ctx context.Context, lineage string) (*historypb.Ho
 	return nil, err
 }
 
-// missExpired returns a loss if the lineage lacks something that an heir's record lets go.
-// The record itself cannot tell, since an heir with a cousin deletes nothing from the ancestors that it names.
+// missExpired returns a loss if the lineage lacks something that an heir's record lets go. A sweep may have failed before it deleted anything.
 func (a *Archive) missExpired(ctx context.Context, h *historypb.Horizon) error {
 	spared := false
 	for i, first := range h.Segments {
@@ -113,15 +145,8 @@ func (a *Archive) takeRecord(ctx context.Context, h *historypb.Horizon) error {
 			a.lost = append(a.lost, &historypb.Hole{Lane: uint32(lane), To: first, Expired: true})
 		}
 	}
-	var hash model.Hash
-	at, err := a.latest(ctx)
-	if err == nil && at.Epoch >= h.Epoch {
-		hash, err = a.HashOf(ctx, at, model.Epoch(h.Epoch))
-	}
-	if err != nil && !IsLoss(err) && !errors.Is(err, ErrEmpty) {
+	if err := a.checkReaches(ctx, h); err != nil {
 		return err
-	} else if !bytes.Equal(hash[:], h.Hash) {
-		return ErrSwept
 	}
 	heir, err := OpenLineage(a.location, h.Lineage)
 	if err != nil {
@@ -135,9 +160,30 @@ func (a *Archive) takeRecord(ctx context.Context, h *historypb.Horizon) error {
 	}
 	// Its copy of the catalog is of the heir's history.
 	h.Lineage, h.Catalog, h.Continued, h.ChangedEpoch = a.Lineage(), nil, nil, 0
-	for _, suffix := range []string{"", twinSuffix} {
-		if err := a.ensureMessage(ctx, a.horizonKey(h.Number)+suffix, h, new(historypb.Horizon)); err != nil {
+	return a.ensureRecord(ctx, horizonFolder, h)
+}
+
+// checkReaches returns ErrSwept unless the lineage has had a record's checkpoint. If it cannot be read, the ends of its lanes tell.
+func (a *Archive) checkReaches(ctx context.Context, h *historypb.Horizon) error {
+	at, err := a.latest(ctx)
+	if err == nil && at.Epoch >= h.Epoch {
+		var hash model.Hash
+		if hash, err = a.HashOf(ctx, at, model.Epoch(h.Epoch)); err == nil && bytes.Equal(hash[:], h.Hash) {
+			return nil
+		} else if err == nil {
+			return ErrSwept
+		}
+	}
+	if err != nil && !IsLoss(err) && !errors.Is(err, ErrEmpty) {
+		return err
+	}
+	for i, first := range h.Segments {
+		lane := model.LaneID(i)
+		// The checkpoint resumes in the segment after the first.
+		if listed, err := a.listEnd(ctx, lane); err != nil {
 			return err
+		} else if max(listed.count, a.notedEnd(ctx, lane)+1) <= first+1 {
+			return ErrSwept
 		}
 	}
 	return nil

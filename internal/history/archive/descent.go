@@ -140,3 +140,21 @@ func (a *Archive) endingAt(ctx context.Context, lane model.LaneID, cut *historyp
 	}
 	return 0, nil
 }
+
+// CheckCuts fails unless the archive still has each lane from its cut on. It needs no record of the horizon, and passes an archive that is not there.
+func (a *Archive) CheckCuts(ctx context.Context, cuts []*historypb.Position) error {
+	for i, cut := range cuts {
+		lane := model.LaneID(i)
+		listed, err := a.listEnd(ctx, lane)
+		for count := listed.count; err == nil && count > 0 && cut.GetIndex() > 0; count-- {
+			segment, unread := a.Summary(ctx, lane, count-1)
+			if err = unread; err == nil && segment.Start.Index <= cut.Index {
+				break
+			}
+		}
+		if err != nil && !isGone(err) {
+			return err
+		}
+	}
+	return nil
+}

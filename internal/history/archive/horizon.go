@@ -22,8 +22,20 @@ const (
 	horizonFormat                = 2
 )
 
-func (a *Archive) horizonKey(number uint64) string {
-	return a.key(fmt.Sprintf("%s%012d", horizonFolder, number))
+func (a *Archive) horizonKey(number uint64) string { return a.recordKey(horizonFolder, number) }
+
+func (a *Archive) recordKey(folder string, number uint64) string {
+	return a.key(fmt.Sprintf("%s%012d", folder, number))
+}
+
+// ensureRecord writes a record and its twin, unless they are there and sound.
+func (a *Archive) ensureRecord(ctx context.Context, folder string, h *historypb.Horizon) error {
+	for _, suffix := range []string{"", twinSuffix} {
+		if err := a.ensureMessage(ctx, a.recordKey(folder, h.Number)+suffix, h, new(historypb.Horizon)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // leadingNumber returns the number with which a name begins, if it has one before a dot, a dash or its end.
@@ -33,11 +45,15 @@ func leadingNumber(name string) (uint64, bool) {
 }
 
 // lastRecord returns the number of the lineage's own latest record, or 0.
-func (a *Archive) lastRecord(ctx context.Context) (last uint64, _ error) {
+func (a *Archive) lastRecord(ctx context.Context) (uint64, error) {
+	return a.lastIn(ctx, horizonFolder)
+}
+
+func (a *Archive) lastIn(ctx context.Context, folder string) (last uint64, _ error) {
 	if err := a.connect(ctx); err != nil {
 		return 0, err
 	}
-	names, err := a.list(ctx, a.key(horizonFolder))
+	names, err := a.list(ctx, a.key(folder))
 	for _, name := range names {
 		if number, numbered := leadingNumber(name); numbered {
 			last = max(last, number)
@@ -48,16 +64,20 @@ func (a *Archive) lastRecord(ctx context.Context) (last uint64, _ error) {
 
 // ownHorizon returns the lineage's own latest record, or nil.
 func (a *Archive) ownHorizon(ctx context.Context) (*historypb.Horizon, error) {
+	return a.recordIn(ctx, horizonFolder)
+}
+
+func (a *Archive) recordIn(ctx context.Context, folder string) (*historypb.Horizon, error) {
 	for tried := uint64(0); ; {
-		number, err := a.lastRecord(ctx)
+		number, err := a.lastIn(ctx, folder)
 		if err != nil || number == 0 {
 			return nil, err
 		} else if number == tried {
-			return nil, damaged(a.horizonKey(number))
+			return nil, damaged(a.recordKey(folder, number))
 		}
 		for _, suffix := range []string{"", twinSuffix} {
 			h := new(historypb.Horizon)
-			switch err := a.readMessage(ctx, a.horizonKey(number)+suffix, h); {
+			switch err := a.readMessage(ctx, a.recordKey(folder, number)+suffix, h); {
 			case errors.Is(err, ErrMissing), errors.Is(err, errDamaged):
 			case err != nil:
 				return nil, a.unreadable(err)

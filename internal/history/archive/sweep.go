@@ -32,14 +32,18 @@ func (a *Archive) Sweep(ctx context.Context) error {
 		return err
 	}
 	// Its writer may not have returned.
-	for _, key := range []string{a.horizonKey(h.Number), a.horizonKey(h.Number) + twinSuffix} {
-		if err := a.ensureMessage(ctx, key, h, new(historypb.Horizon)); err != nil {
-			return err
-		}
+	if err := a.ensureRecord(ctx, horizonFolder, h); err != nil {
+		return err
+	}
+	line, err := a.sweepable(ctx, h)
+	if err != nil {
+		return err
+	} else if err := a.noteSweep(ctx, h, line); err != nil {
+		return err
 	}
 	deleting, sweeping := errgroup.WithContext(ctx)
 	deleting.SetLimit(a.store.Width())
-	err = a.eachGarbage(sweeping, h, func(holder *Archive, _, key string, _ func() int64) {
+	err = a.eachGarbage(sweeping, h, line, func(holder *Archive, _, key string, _ func() int64) {
 		deleting.Go(func() error { return holder.delete(sweeping, key) })
 	})
 	if failure := deleting.Wait(); failure != nil {
@@ -65,8 +69,12 @@ func (a *Archive) delete(ctx context.Context, key string) error {
 
 // Garbage sums up what Sweep would delete if a record were the latest.
 func (a *Archive) Garbage(ctx context.Context, h *historypb.Horizon) (all []*reprisev1.Garbage, _ error) {
+	line, err := a.sweepable(ctx, h)
+	if err != nil {
+		return nil, err
+	}
 	sums := map[string]*reprisev1.Garbage{}
-	err := a.eachGarbage(ctx, h, func(_ *Archive, kind, _ string, size func() int64) {
+	err = a.eachGarbage(ctx, h, line, func(_ *Archive, kind, _ string, size func() int64) {
 		sums[kind] = &reprisev1.Garbage{Kind: kind, Objects: sums[kind].GetObjects() + 1, Bytes: sums[kind].GetBytes() + uint64(size())}
 	})
 	for _, kind := range slices.Sorted(maps.Keys(sums)) {
@@ -100,11 +108,7 @@ func (a *Archive) sweepable(ctx context.Context, h *historypb.Horizon) (line []*
 	return line, err
 }
 
-func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, take func(holder *Archive, kind, key string, size func() int64)) error {
-	line, err := a.sweepable(ctx, h)
-	if err != nil {
-		return err
-	}
+func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, line []*Archive, take func(holder *Archive, kind, key string, size func() int64)) error {
 	starts, err := a.startsAt(ctx, h)
 	if err != nil {
 		return err
@@ -128,6 +132,9 @@ func (a *Archive) eachGarbage(ctx context.Context, h *historypb.Horizon, take fu
 			holder.dropNumbered(ctx, segmentsKind, twinFolder, drop, func(record uint64, _ string) bool { return record < h.Number }),
 			// A listing that misses the latest record, because it is being written, finds the one before.
 			holder.dropNumbered(ctx, indexesKind, horizonFolder, drop, func(record uint64, _ string) bool { return record+1 < h.Number }))
+		if holder == a && reachesAncestors(line) {
+			err = errors.Join(err, a.dropNumbered(ctx, indexesKind, sweptFolder, drop, func(record uint64, _ string) bool { return record+1 < h.Number }))
+		}
 	}
 	return err
 }

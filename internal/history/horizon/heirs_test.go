@@ -229,9 +229,36 @@ func TestAnHeirThatDeletedNothingLeavesItsParentAsItWas(t *testing.T) {
 	w.secure()
 	for _, to := range []model.Epoch{within, w.secure()} {
 		w.moveTo(to)
-		err := archive.TakeHeirsHorizon(t.Context(), w.ArchiveLocation(), parent)
-		if records := w.keys("^lineage-" + parent + "/horizon/"); err != nil || len(records) > 0 {
-			t.Errorf("with the heir's horizon at epoch %d, the parent has the records %q: %v", to, records, err)
+		first := w.keys("^lineage-" + parent + "/lane-0/")[0]
+		data := w.objects.Objects()[first]
+		for _, state := range []string{"whole", "damaged"} {
+			err := archive.TakeHeirsHorizon(t.Context(), w.ArchiveLocation(), parent)
+			if records := w.keys("^lineage-" + parent + "/horizon/"); err != nil || len(records) > 0 {
+				t.Errorf("with the heir's horizon at epoch %d, the %s parent has the records %q: %v", to, state, records, err)
+			}
+			w.must(w.objects.Delete(t.Context(), first))
 		}
+		w.must(w.objects.Write(t.Context(), first, store.Bytes(data)))
+	}
+}
+
+func TestDamageAfterAnHeirsHorizonIsNotTakenForItsSweep(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	w.secure()
+	within := w.secure()
+	w.secure()
+	w.Stop(w.Nodes()...)
+	parent := w.lineageInFolders()
+	w.startAcceptingLoss(false)
+	w.secure()
+	w.moveTo(within)
+	w.Stop(w.Nodes()...)
+	w.must(w.objects.Delete(t.Context(), w.keys("^lineage-" + parent + "/lane-1/.*receipt")[1]))
+	w.must(archive.TakeHeirsHorizon(t.Context(), w.ArchiveLocation(), parent))
+	if _, _, err := archive.OpenAt(t.Context(), w.ArchiveLocation(), originOf(parent)); !archive.IsLoss(err) || len(w.keys("^lineage-"+parent+"/horizon/")) == 0 {
+		t.Errorf("the parent should have the record, and show its damage: %v", err)
 	}
 }

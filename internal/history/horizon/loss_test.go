@@ -174,15 +174,38 @@ func TestARecoveryLeavesNoCutAmongExpiredSegments(t *testing.T) {
 	for _, id := range journals {
 		c.must(os.CopyFS(c.DataDir(id), os.DirFS(filepath.Join(copies, id.String()))))
 	}
-	ctx, stop := context.WithCancelCause(t.Context())
+	if err := c.refusal(true, ""); !strings.Contains(err.Error(), "deleted from the archive") {
+		t.Errorf("a rewind to before the horizon: %v", err)
+	}
+}
+
+// refusal returns the error with which a recovery stops the journal nodes.
+func (c cluster) refusal(rewind bool, lineage string) error {
+	ctx, stop := context.WithCancelCause(c.Context())
 	defer time.AfterFunc(2*time.Minute, func() { stop(context.DeadlineExceeded) }).Stop()
-	var rewinding sync.WaitGroup
-	for _, id := range journals {
-		rewinding.Go(func() {
-			stop(node.Run(ctx, node.Options{Cluster: c.Cluster.Cluster, ID: id, Log: slog.New(slog.DiscardHandler), AcceptLoss: true, Rewind: true}))
+	var recovering sync.WaitGroup
+	for _, id := range c.nodes(model.Journal) {
+		recovering.Go(func() {
+			stop(node.Run(ctx, node.Options{Cluster: c.Cluster.Cluster, ID: id, Log: slog.New(slog.DiscardHandler), AcceptLoss: true, Rewind: rewind, Lineage: lineage}))
 		})
 	}
-	if rewinding.Wait(); !strings.Contains(context.Cause(ctx).Error(), "deleted from the archive") {
-		t.Errorf("a rewind to before the horizon: %v", context.Cause(ctx))
+	recovering.Wait()
+	return context.Cause(ctx)
+}
+
+func TestARewindThatCannotReadTheHorizonLooksForItsSegments(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Millisecond}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	w.secure()
+	w.letGo()
+	putBack := w.copyFolders()
+	w.secure()
+	w.moveTo(w.secure())
+	putBack()
+	w.objects.SetFault(hungAt("horizon/"))
+	if err := w.refusal(true, ""); !strings.Contains(err.Error(), "its horizon may have passed them") {
+		t.Errorf("a rewind to before the horizon: %v", err)
 	}
 }

@@ -381,6 +381,15 @@ func (w *world) recoverAgain() {
 	w.awaitCollected(uint64(to))
 }
 
+func hungAt(folder string) func(key string, writes bool) (bool, error) {
+	return func(key string, _ bool) (bool, error) {
+		if strings.Contains(key, folder) {
+			return false, store.ErrHung
+		}
+		return false, nil
+	}
+}
+
 // rewindUnderRetention gives up a move with a hold behind it. The retention is then due before any node has read the archive's record.
 func (w *world) rewindUnderRetention() {
 	keep := func(period *durationpb.Duration) {
@@ -396,12 +405,7 @@ func (w *world) rewindUnderRetention() {
 	w.learn(job).held = true
 	w.moveInWeatherTo(to)
 	putBack()
-	w.objects.SetFault(func(key string, _ bool) (bool, error) {
-		if strings.Contains(key, "horizon/") {
-			return false, store.ErrHung
-		}
-		return false, nil
-	})
+	w.objects.SetFault(hungAt("horizon/"))
 	w.startAcceptingLoss(true)
 	w.jump()
 	_, err = operator.Checkpoint(w.Context(), w.Client)

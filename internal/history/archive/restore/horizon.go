@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -16,9 +18,12 @@ var errSwept = errors.New("the folders go on from history that a later lineage h
 
 var errNoCatalog = errors.New("the archive holds more of this lineage than the folders, and only a later lineage has its catalog of expired jobs; name that one with --lineage, or add --rewind")
 
-// isSwept gives a lineage the horizon of its heirs, and reports whether that has passed its end. Whatever needs the archive reports other errors.
-func (r *Recovery) isSwept(ctx context.Context, lineage string) bool {
-	return r.Archive != "" && errors.Is(archive.TakeHeirsHorizon(ctx, r.Archive, inArchive(lineage)), archive.ErrSwept)
+// takeHeirsHorizon gives a lineage the horizon of its heirs.
+func (r *Recovery) takeHeirsHorizon(ctx context.Context, lineage string) error {
+	if r.Archive == "" {
+		return nil
+	}
+	return archive.TakeHeirsHorizon(ctx, r.Archive, inArchive(lineage))
 }
 
 // clearHorizon sees to it that no lane's cut lies among expired segments, since the new lineage could never be archived.
@@ -27,7 +32,7 @@ func (r *Recovery) clearHorizon(ctx context.Context, lineage string, b backup, c
 	inherits := slices.ContainsFunc(cuts, func(cut *historypb.Position) bool { return cut.GetIndex() > 0 })
 	if r.Archive == "" || !continues && !inherits {
 		return nil
-	} else if b.swept {
+	} else if errors.Is(b.untaken, archive.ErrSwept) {
 		return refusal{errSwept}
 	}
 	kept, err := archive.OpenLineage(r.Archive, inArchive(lineage))
@@ -35,8 +40,13 @@ func (r *Recovery) clearHorizon(ctx context.Context, lineage string, b backup, c
 		return err
 	}
 	defer kept.Close()
-	// A rewind asks nothing else of the archive, which may be damaged.
-	record, _ := kept.Horizon(ctx)
+	// A rewind asks nothing else of the archive, which may be damaged. So it can do without the record, if the segments are there.
+	record, unread := kept.Horizon(ctx)
+	if unread = cmp.Or(unread, b.untaken); unread != nil {
+		if err := kept.CheckCuts(ctx, cuts); err != nil {
+			return uncompared(fmt.Errorf("its horizon may have passed them: %w", unread))
+		}
+	}
 	if shares, known := kept.Shares(record); known && !shares {
 		return nil
 	} else if ends[model.ControlLane].Epoch < record.Epoch && shares {

@@ -24,6 +24,10 @@ type refusal struct{ error }
 func (r refusal) Error() string { return "No log has been changed, as " + r.error.Error() }
 func (r refusal) Unwrap() error { return r.error }
 
+func uncompared(cause error) error {
+	return refusal{fmt.Errorf("the logs cannot be compared with the archive: %w. To accept a loss without the archive, remove its setting for this start", cause)}
+}
+
 // backup is what the cluster's archive holds.
 type backup struct {
 	// at is its cut, and topology the latest in it. They are nil if it holds no epoch whole.
@@ -31,8 +35,8 @@ type backup struct {
 	topology *journalpb.Topology
 	// needs has the entry that each lane must keep, so as to give up nothing through the cut.
 	needs []uint64
-	// swept says that a later lineage has deleted it all.
-	swept bool
+	// untaken is why it could not be given its heirs' horizon. That is ErrSwept if they have deleted it all.
+	untaken error
 }
 
 func (r *Recovery) readBackup(ctx context.Context, lineage string) (b backup, _ error) {
@@ -65,13 +69,14 @@ func (r *Recovery) makePlan(ctx context.Context, s survey) (*historypb.RecoveryP
 		return nil, refusal{s.doubt}
 	}
 	// The archive may have grown until the last node stopped.
-	b, err := backup{swept: r.isSwept(ctx, s.lineage)}, error(nil)
-	if !b.swept {
+	b, untaken, err := backup{}, r.takeHeirsHorizon(ctx, s.lineage), error(nil)
+	if !errors.Is(untaken, archive.ErrSwept) {
 		b, err = r.readBackup(ctx, s.lineage)
 	}
+	b.untaken = untaken
 	refusals, unread := r.readRefusals(ctx)
 	if err = cmp.Or(err, unread); err != nil {
-		return nil, refusal{fmt.Errorf("the logs cannot be compared with the archive: %w. To accept a loss without the archive, remove its setting for this start", err)}
+		return nil, uncompared(err)
 	}
 	if err := r.checkNoRival(ctx, s); err != nil {
 		return nil, refusal{err}

@@ -34,7 +34,7 @@ A lease on each cached job would have cost a question a second for each of tens 
 
 ## What is left
 
-- An amendment that a recovery gives up, or that lies in a damaged stretch of the archive, is lost like any other input. If it was an `unshare`, the job is shared again.
+- An amendment that a recovery gives up, or that lies in a damaged stretch of the archive, is lost like any other input. [An `unshare` or a hold is then repeated](bugs/a-recovery-undid-an-unshare-or-a-hold.md).
 
 ## Second reading
 

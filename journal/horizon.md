@@ -38,7 +38,7 @@ The price is that a data set in steady use is archived once in each generation. 
 
 A full archive never gets the present. A record is then made of what it has, and [alone tells a restore of the move](bugs/a-full-archive-could-not-be-freed.md).
 
-A lineage also deletes from the ancestors whose whole history it holds, unless another lineage there may need them. One that has an heir deletes nothing. A second heir first [gives the ancestor that record](bugs/a-second-recovery-missed-the-firsts-horizon.md).
+A lineage also deletes from the ancestors whose whole history it holds, unless another lineage there may need them. It [notes each such sweep](bugs/a-damaged-lineage-was-taken-for-swept.md), and a second heir first [gives the ancestor that record](bugs/a-second-recovery-missed-the-firsts-horizon.md). A lineage that has an heir deletes nothing.
 
 ## The seeded test
 

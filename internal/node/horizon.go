@@ -48,6 +48,8 @@ func (e *expiry) problems() []string {
 func (e *expiry) start(ctx context.Context, api *gateway.Gateway, beside *sync.WaitGroup) {
 	collector := e.history.Collector(api.AskForCheckpoint)
 	if api.ServeHorizon(collector); collector != nil {
+		beside.Go(func() { api.PostAmendments(ctx) })
+		beside.Go(func() { api.HeedAmendments(ctx) })
 		beside.Go(func() { e.follow(ctx, api) })
 		beside.Go(func() { e.collect(ctx, api, collector) })
 	}

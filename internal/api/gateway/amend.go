@@ -52,6 +52,7 @@ func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.Ame
 }
 
 func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
+	defer g.outbox.flush(ctx, req)
 	amended, err := g.amendOne(ctx, req, 0)
 	if err == nil && !amended.Stale {
 		err = g.amendStudy(ctx, amended.Job, req, map[uint64]bool{})
@@ -77,6 +78,7 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 	if req.GetHold() && g.collector != nil {
 		g.collector.Look(ctx)
 	}
+	controllers := req.ReadableBy // If the change stands already, any of them may have been one.
 	// Another change may come between the look and the amendment. The job then has the revision that was saved, without its effect.
 	for saved := new(journalpb.Amendment); ; {
 		job, err := g.job(ctx, req.Job)
@@ -96,6 +98,9 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 		stands := changesNothing(next, job) && (job.Members == nil || !g.coversMembers() || proto.Size(next.Cover.GetChange()) == 0 ||
 			saved.Revision != 0 && job.Revision >= saved.Revision && job.CoverHash == grid.CoverHash(saved))
 		if stands || req.Revision != nil && *req.Revision != job.Revision {
+			if stands {
+				g.outbox.notify(job, req, controllers)
+			}
 			job, err = g.withArgs(ctx, job, err)
 			return &reprisev1.AmendJobResponse{Job: job, Stale: !stands}, err
 		} else if job.Revision < saved.Revision {
@@ -107,7 +112,7 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 		if err = cmp.Or(err, g.door.spend(caller, controls, costOf(next), proto.Size(next))); err == nil {
 			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}})
 		}
-		if saved = next; err != nil {
+		if saved, controllers = next, job.Spec.GetSharedWith(); err != nil {
 			return nil, err
 		}
 	}

@@ -94,8 +94,10 @@ type Gateway struct {
 	memberships *memberships
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
-	// collector is nil without an archive.
+	// These are nil without an archive.
 	collector *horizon.Collector
+	outbox    *outbox
+	heeding   *heeding
 
 	largestPartMiB  uint32
 	foundingWorkers int
@@ -211,6 +213,9 @@ func (g *Gateway) Close() error {
 }
 
 func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
+	if err := g.awaitHeeded(ctx); err != nil {
+		return nil, err
+	}
 	asker := memberOf(ctx)
 	query.Viewer, query.PlainToken = asker.viewer, asker.plain
 	asked := time.Now()

@@ -32,7 +32,7 @@ const storeAnswersWithin = 500 * time.Millisecond
 // ServeHorizon lets operators move the horizon, unless the collector is nil. It comes before Serve.
 func (g *Gateway) ServeHorizon(collector *horizon.Collector) {
 	if g.collector = collector; collector != nil {
-		collector.Lenders = g.lenders
+		collector.Lenders, g.outbox, g.heeding = g.lenders, newOutbox(), newHeeding()
 	}
 }
 
@@ -168,10 +168,12 @@ func (g *Gateway) Retain(ctx context.Context, h *journalpb.GridHorizon) error {
 	return g.controlAsNode(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}})
 }
 
-// RepeatMove journals the horizon of the archive's record, if a rewind, a recovery or a restore has given that move up.
+// RepeatMove journals the horizon of the archive's record, if a rewind, a recovery or a restore has given that move up, and before that any lost holds.
 // It comes before every other move, and before anything is collected, since no hold can follow those.
 func (g *Gateway) RepeatMove(ctx context.Context, journaled uint64) (wasBehind bool, _ error) {
-	if err := g.collector.Read(ctx); err != nil || journaled >= g.collector.Known().GetEpoch() {
+	if err := g.collector.Read(ctx); err != nil {
+		return false, err
+	} else if err := g.heedAmendments(ctx); err != nil || journaled >= g.collector.Known().GetEpoch() {
 		return false, err
 	}
 	return true, g.repeatMove(ctx)

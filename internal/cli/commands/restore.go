@@ -137,7 +137,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
 		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\nWhat the old cluster did after that is not in it.\n"+
-			"Repeat any later unshare, revocation or removal of a node.\n",
+			"Repeat any later unshare, hold, revocation or removal of a node.\n",
 		end.Epoch, at, hash)
 	if err == nil && end.Losses != nil {
 		_, err = fmt.Fprint(command.OutOrStdout(), end.Losses)

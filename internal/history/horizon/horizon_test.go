@@ -165,11 +165,18 @@ func (c cluster) wantFile(job *reprisev1.Job, hash, want string) {
 // awaitNone waits until no file under the archive or a node's folder has a name that matches.
 func (c cluster) awaitNone(patterns ...string) {
 	c.Helper()
+	var left []string
+	defer func() {
+		if len(left) > 0 {
+			c.Log("left:", left)
+		}
+	}()
 	historytest.Eventually(c.T, fmt.Sprint(patterns, " to be deleted"), func() bool {
 		return !slices.ContainsFunc(patterns, func(pattern string) bool {
 			archived, _ := filepath.Glob(filepath.Join(c.ArchiveLocation(), "*", pattern))
 			local, _ := filepath.Glob(filepath.Join(filepath.Dir(c.DataDir(c.Nodes()[0])), "*", pattern))
-			return len(archived)+len(local) > 0
+			left = append(archived, local...)
+			return len(left) > 0
 		})
 	})
 }

@@ -405,6 +405,9 @@ func (w *world) rewindUnderRetention() {
 	w.learn(job).held = true
 	w.moveInWeatherTo(to)
 	putBack()
+	for _, key := range w.keys("^amendments/") { // so that only the record tells of the hold
+		w.must(w.objects.Delete(w.Context(), key))
+	}
 	w.objects.SetFault(hungAt("horizon/"))
 	w.startAcceptingLoss(true)
 	w.jump()

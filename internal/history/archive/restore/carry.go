@@ -21,7 +21,7 @@ func (r *Recovery) carryOut(ctx context.Context, plan *historypb.RecoveryPlan) e
 	if err := r.FS.RemoveAll(staging); err != nil {
 		return err
 	}
-	r.Log.Warn("beginning a new lineage; repeat any recent unshare, revocation or removal of a node, which may be lost", "lineage", plan.Lineage, "from", identity.Shown(plan.Parent))
+	r.Log.Warn("beginning a new lineage; repeat any recent unshare, hold, revocation or removal of a node, which may be lost", "lineage", plan.Lineage, "from", identity.Shown(plan.Parent))
 	if plan.FromArchive {
 		r.Log.Warn("going back to the archive", "epoch", plan.Origin.Epoch)
 		from, err := openSource(ctx, r.Archive, plan.Origin, r.FS)

@@ -158,6 +158,8 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	}
 	if err := own.InheritRevocations(ctx, o.noticesScope(), revoked); err != nil {
 		return End{}, err
+	} else if err := own.InheritAmendments(ctx, from.Archive()); err != nil {
+		return End{}, err
 	}
 	builder := from.rebuilder(plan, o.Node)
 	gap, err := builder.writeHistory(ctx, o.Partial)

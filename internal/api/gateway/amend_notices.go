@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+)
+
+// A recovery, a rewind or a restore may give up an amendment. So the archive is told of each that takes access away or turns a hold.
+
+const (
+	// noticeWait is how long a request waits for notices to be posted, or to be heeded.
+	noticeWait  = 2 * time.Second
+	noticeRetry = 500 * time.Millisecond
+	// Notices beyond mostUnposted bytes are dropped while the archive is down. Each counts for noticeBytes more than its size.
+	mostUnposted, noticeBytes = 64 << 20, 256
+)
+
+// outbox has the notices that the archive has yet to take.
+type outbox struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting []archive.Amendment
+	bytes   int
+	// tried is closed after the next attempt. Once a request has waited for that in vain, none does until one succeeds.
+	tried   chan struct{}
+	overdue bool
+}
+
+func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1), tried: make(chan struct{})} }
+
+func submissionOf(job *reprisev1.Job) uint64 { return uint64(job.SubmittedAt.AsTime().UnixNano()) }
+
+// notify is given a job that has a change, and those who controlled it before.
+func (o *outbox) notify(job *reprisev1.Job, req *reprisev1.AmendJobRequest, controllers []string) {
+	demoted := among(req.ReadableBy, controllers)
+	if o == nil || job.Revision == 0 || len(req.Unshare)+len(demoted) == 0 && req.Hold == nil {
+		return
+	}
+	change := &reprisev1.AmendJobRequest{Job: job.Id, Revision: new(job.Revision), Unshare: req.Unshare, ReadableBy: demoted, Hold: req.Hold}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.bytes < mostUnposted {
+		o.waiting, o.bytes = append(o.waiting, archive.Amendment{Submitted: submissionOf(job), Change: change}), o.bytes+noticeBytes+proto.Size(change)
+	}
+}
+
+// flush follows the notices of a request. It gives up on an archive that does not answer.
+func (o *outbox) flush(ctx context.Context, req *reprisev1.AmendJobRequest) {
+	if o == nil || len(req.Unshare)+len(req.ReadableBy) == 0 && req.Hold == nil {
+		return
+	}
+	o.mu.Lock()
+	tried, waits := o.tried, len(o.waiting) > 0 && !o.overdue
+	o.mu.Unlock()
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+	if !waits {
+		return
+	}
+	endTurn(ctx)
+	select {
+	case <-tried:
+	case <-time.After(noticeWait):
+		o.mu.Lock()
+		o.overdue = len(o.waiting) > 0
+		o.mu.Unlock()
+	}
+}
+
+func among(names, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(others, name) })
+}
+
+func (o *outbox) post(ctx context.Context, to *archive.Archive) (err error) {
+	o.mu.Lock()
+	batch, bytes, tried := o.waiting, o.bytes, o.tried
+	o.tried = make(chan struct{})
+	o.mu.Unlock()
+	defer close(tried)
+	if len(batch) > 0 {
+		err = to.PostAmendments(ctx, batch)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err == nil {
+		o.waiting, o.bytes, o.overdue = slices.Clone(o.waiting[len(batch):]), o.bytes-bytes, false
+	}
+	return err
+}
+
+// PostAmendments runs until its context ends, and needs an archive. It tries again after any error, which the archiver reports.
+func (g *Gateway) PostAmendments(ctx context.Context) {
+	for retry := (<-chan time.Time)(nil); ; {
+		select {
+		case <-g.outbox.wake:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		if g.outbox.post(ctx, g.collector.Archive) != nil {
+			retry = time.After(noticeRetry)
+		}
+	}
+}

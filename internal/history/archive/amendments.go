@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
+)
+
+// The notices of amendments are like a Board's, but may be many. So they lie in a folder for each lineage, and
+// a lineage reads only those of the others, until it has noted in its own that it has heeded them.
+const amendmentsFolder = "amendments/"
+
+// amendmentName matches a job's time of submission and a checksum, and no temporary file.
+var amendmentName = regexp.MustCompile(`^\d+-[0-9a-f]{16}$`)
+
+// Amendment is the notice of a change to a job that must outlast a recovery.
+type Amendment struct {
+	// Submitted tells the job from one that another history gave the same id.
+	Submitted uint64
+	// Change has the job's revision after it.
+	Change *reprisev1.AmendJobRequest
+}
+
+// PostAmendments writes notices for the archive's reader.
+func (a *Archive) PostAmendments(ctx context.Context, notices []Amendment) error {
+	ctx = store.Steady(ctx)
+	if standing, err := a.readersStanding(ctx); !standing.Named {
+		return cmp.Or(err, history.ErrBehind)
+	}
+	var steps []func() error
+	for _, n := range notices {
+		key := fmt.Sprintf("%s%s/%d-%016x", amendmentsFolder, a.Lineage(), n.Submitted, model.Checksum(model.Marshal(n.Change)))
+		steps = append(steps, func() error { return a.ensureMessage(ctx, key, n.Change, new(reprisev1.AmendJobRequest)) })
+	}
+	return a.together(steps)
+}
+
+// readersStanding is Belongs for the archive's reader, once that knows its lineage.
+func (a *Archive) readersStanding(ctx context.Context) (Standing, error) {
+	if a.reader == nil {
+		return Standing{}, nil
+	} else if a.reader.Blank() {
+		return Standing{}, history.ErrBehind
+	}
+	return a.Belongs(ctx, a.reader)
+}
+
+// HeedAmendments calls heed with the notices of other lineages, unless it has succeeded with just those before, at any node.
+func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) error) error {
+	ctx = store.Steady(ctx)
+	if _, err := a.readersStanding(ctx); err != nil {
+		return err
+	}
+	keys, err := a.amendmentKeys(ctx, a.Lineage())
+	if len(keys) == 0 {
+		return err
+	}
+	heeded := fmt.Sprintf("%s%s/heeded-%016x", amendmentsFolder, a.Lineage(), model.Checksum([]byte(strings.Join(keys, " "))))
+	if _, err := a.store.Written(ctx, heeded); err == nil {
+		return nil
+	}
+	notices, steps := make([]Amendment, len(keys)), make([]func() error, len(keys))
+	for i, key := range keys {
+		steps[i] = func() error {
+			submitted, _ := leadingNumber(path.Base(key))
+			notices[i] = Amendment{submitted, new(reprisev1.AmendJobRequest)}
+			if err := a.readMessage(ctx, key, notices[i].Change); IsLoss(err) {
+				slog.Warn("the notice of an unshare or a hold cannot be read; repeat any that this history may have lost", "object", key)
+			} else if err != nil {
+				return a.unreadable(err)
+			}
+			return nil
+		}
+	}
+	if err := a.together(steps); err != nil {
+		return err
+	}
+	notices = slices.DeleteFunc(notices, func(n Amendment) bool { return n.Change.Job == 0 })
+	if err := heed(notices); err != nil || len(notices) < len(keys) {
+		return err
+	}
+	_ = a.mark(ctx, heeded) // It only saves time.
+	return nil
+}
+
+// amendmentKeys lists the notices of all lineages but one, in order.
+func (a *Archive) amendmentKeys(ctx context.Context, except string) (keys []string, _ error) {
+	lineages, err := a.list(ctx, amendmentsFolder)
+	for _, lineage := range lineages {
+		if lineage == except || lineage != Root && !isDrawn(lineage) {
+			continue
+		}
+		names, err := a.list(ctx, amendmentsFolder+lineage+"/")
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if amendmentName.MatchString(name) {
+				keys = append(keys, path.Join(amendmentsFolder, lineage, name))
+			}
+		}
+	}
+	slices.Sort(keys)
+	return keys, err
+}
+
+// InheritAmendments copies the notices of the archive that a cluster is restored from.
+func (a *Archive) InheritAmendments(ctx context.Context, from *Archive) error {
+	keys, err := from.amendmentKeys(ctx, "")
+	if err != nil {
+		return err
+	}
+	var steps []func() error
+	for _, key := range keys {
+		steps = append(steps, func() error { return a.copyObject(ctx, from, key, key) })
+	}
+	return a.together(steps)
+}

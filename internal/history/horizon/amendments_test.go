@@ -1,0 +1,99 @@
+package horizon_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
+)
+
+func (c cluster) change(job uint64, request *reprisev1.AmendJobRequest) {
+	c.Helper()
+	request.Job = job
+	_, err := c.Client.Amend(c.Context(), request)
+	c.must(err)
+}
+
+func (c cluster) wantMarks(want map[uint64]string) {
+	c.Helper()
+	for id, marks := range want {
+		job, err := c.Client.Job(c.Context(), id)
+		c.must(err)
+		if got := fmt.Sprint(job.Spec.SharedWith, job.Spec.ReadableBy, job.Spec.Hold); got != marks {
+			c.Errorf("the controllers, readers and hold of job %d are %s, want %s", id, got, marks)
+		}
+	}
+}
+
+func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"rewind", "restore"} {
+		t.Run(loss, func(t *testing.T) {
+			t.Parallel()
+			w := &world{keepLocal: time.Hour}
+			w.found(t)
+			w.Start(w.Nodes()...)
+			bob, eve := []string{"bob"}, []string{"eve"}
+			submit := func(array *reprisev1.Array, items string) uint64 {
+				spec := &reprisev1.JobSpec{SharedWith: bob, ReadableBy: eve, Array: array}
+				job, err := w.Client.Submit(t.Context(), &reprisev1.SubmitRequest{Filename: "job.star", Source: "def main(args): sleep(0.2)", Spec: spec, ItemsJson: items})
+				w.must(err)
+				return w.Wait(job).Id
+			}
+			forgotten := submit(nil, "")
+			w.jump()
+			recent, sharedAgain, array := submit(nil, ""), submit(nil, ""), submit(new(reprisev1.Array), "[{}, {}]")
+			w.change(sharedAgain, &reprisev1.AmendJobRequest{Unshare: eve})
+			w.change(sharedAgain, &reprisev1.AmendJobRequest{ReadableBy: eve})
+			wantHeld, putBack := w.remember(forgotten), w.stopAndCopy()
+			before := w.objects.Objects()
+
+			w.Start(w.Nodes()...)
+			w.objects.SetFault(hungAt("amendments/"))
+			w.change(forgotten, &reprisev1.AmendJobRequest{Unshare: eve, Hold: new(true)})
+			w.objects.SetFault(nil)
+			historytest.Eventually(t, "the notice", func() bool { return len(w.keys("^amendments/")) == 2 })
+			w.change(recent, &reprisev1.AmendJobRequest{SharedWith: eve, Hold: new(true)})
+			w.change(recent, &reprisev1.AmendJobRequest{Unshare: eve, ReadableBy: bob, Hold: new(false)})
+			w.change(array+1, &reprisev1.AmendJobRequest{Unshare: bob})
+			w.change(array, &reprisev1.AmendJobRequest{Unshare: eve})
+			w.change(array, &reprisev1.AmendJobRequest{Hold: new(true)})
+			c := w.cluster
+			if putBack(); loss == "rewind" {
+				c.AcceptLoss, c.Rewind = true, true
+			} else {
+				after := w.objects.Objects()
+				notices := w.keys("^amendments/")
+				w.objects.SetObjects(before)
+				for _, key := range notices {
+					w.must(w.objects.Write(t.Context(), key, store.Bytes(after[key])))
+				}
+				c = newCluster(t)
+				c.Skew = w.Skew
+				_, err := c.restoreFrom(w.ArchiveLocation(), false)
+				c.must(err)
+			}
+			c.Start(c.Nodes()...)
+			c.AcceptLoss, c.Rewind = false, false
+			want := map[uint64]string{
+				forgotten: "[bob] [] true", recent: "[] [bob] false", sharedAgain: "[bob] [eve] false",
+				array: "[bob] [] true", array + 1: "[] [] true", array + 2: "[bob] [] true",
+			}
+			c.wantMarks(want)
+
+			c.change(recent, &reprisev1.AmendJobRequest{SharedWith: eve})
+			want[recent] = "[eve] [bob] false"
+			c.Stop(c.Nodes()...)
+			for _, key := range w.keys("/heeded-") {
+				w.must(w.objects.Delete(t.Context(), key))
+			}
+			c.Start(c.Nodes()...)
+			c.move(false)
+			c.wantMarks(want)
+			wantHeld(c)
+		})
+	}
+}

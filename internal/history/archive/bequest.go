@@ -159,7 +159,7 @@ func (a *Archive) takeRecord(ctx context.Context, h *historypb.Horizon) error {
 		}
 	}
 	// Its copy of the catalog is of the heir's history.
-	h.Lineage, h.Catalog, h.Continued, h.ChangedEpoch = a.Lineage(), nil, nil, 0
+	h.Format, h.Lineage, h.Catalog, h.Continued, h.ChangedEpoch = horizonFormat, a.Lineage(), nil, nil, 0
 	return a.ensureRecord(ctx, horizonFolder, h)
 }
 

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -64,10 +65,12 @@ func (c Cluster) Until(ctx context.Context, step func() (pending string, err err
 
 // Change repeats a request until the cluster says that it is complete.
 func (c Cluster) Change(ctx context.Context, request *reprisev1.ChangeTopologyRequest) error {
-	return c.Until(ctx, func() (string, error) {
-		response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.ChangeTopology, request)
-		return response.GetPending(), err
-	})
+	return c.Until(ctx, func() (string, error) { return c.step(ctx, request) })
+}
+
+func (c Cluster) step(ctx context.Context, request *reprisev1.ChangeTopologyRequest) (pending string, _ error) {
+	response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.ChangeTopology, request)
+	return response.GetPending(), err
 }
 
 // DeclareLost says that some journal nodes are gone for good, and waits until the others serve without them.
@@ -162,7 +165,19 @@ func (c Cluster) Drain(ctx context.Context, node, successor model.NodeID) error 
 	if successor != 0 {
 		drain.Successor = successor.String()
 	}
-	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: drain}})
+	request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: drain}}
+	if node.Role() != model.Journal {
+		return c.Change(ctx, request)
+	}
+	handover := reshape.Handover{Node: drain.Node}
+	return c.Until(ctx, func() (string, error) {
+		pending, err := c.step(ctx, request)
+		if err != nil {
+			return "", err
+		}
+		status, _ := c.Status(ctx) // Without one, the node counts as silent.
+		return cmp.Or(pending, handover.Pending(status)), nil
+	})
 }
 
 // Remove drains a node, and ends its membership.
@@ -199,8 +214,7 @@ func (c Cluster) tryBalance(ctx context.Context) {
 		if err != nil || hindersMoves(status) {
 			return "", err
 		}
-		response, err := client.CallSlow(ctx, c.API, surveyTime, client.API.ChangeTopology, request)
-		return response.GetPending(), err
+		return c.step(ctx, request)
 	})
 }
 

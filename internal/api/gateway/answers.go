@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -163,6 +164,11 @@ func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[u
 	// found holds the best reply so far, until its epoch has been read whole.
 	found := map[uplink.Question]*reprisev1.Reply{}
 	request := &reprisev1.LogsRequest{Job: id, FromEpoch: from, Kinds: []string{"sent"}, Follow: true}
+	var through uint64
+	if from == 0 { // A later start would say nothing of the epochs before it.
+		request.FromEpoch = g.uplink.Searched.Earliest(maps.Keys(unanswered))
+		defer func() { g.uplink.Searched.Set(maps.Keys(unanswered), through) }()
+	}
 	err := g.readLogs(ctx, records.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
 			for _, record := range block.Records {
@@ -188,7 +194,7 @@ func (g *Gateway) findRepliesOf(ctx context.Context, id uint64, unanswered map[u
 				g.uplink.Replied(q, best)
 			}
 		}
-		if len(unanswered) == 0 {
+		if through = response.ThroughEpoch; len(unanswered) == 0 {
 			return errAnswered
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
@@ -32,6 +34,30 @@ func TestARetryReturnsTheFirstOfManyReplies(t *testing.T) {
 	eventually(t, "every log to be taken", func() bool { return door.hold(caller, openLogs, all) == nil })
 	time.AfterFunc(time.Second, func() { door.release(caller, openLogs, all) })
 	if got := must(client.CallSlow(t.Context(), api, time.Minute, client.API.Send, request)).Replies[0].Payload.GetJson(); got != "0" {
+		t.Errorf("the retry returns reply %s", got)
+	}
+}
+
+func TestARetryReadsOnWhereTheLastGaveUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g, api := c.gateways[0], c.client(c.token, c.endpoints[0])
+	job := submit(t, api, "def main(args):\n    origin = recv().origin\n    recv()\n    reply(origin, 1)\n    sleep(0)\n    reply(origin, 2)\n")
+	send := func(seq uint64, waitMs uint32) (*connect.Response[reprisev1.SendResponse], error) {
+		messages := []*reprisev1.ClientMessage{{Job: job.Id, Seq: seq, WantReply: true}}
+		return api.API().Send(t.Context(), connect.NewRequest(&reprisev1.SendRequest{Session: "s", Messages: messages, WaitMs: waitMs}))
+	}
+	stream := must(api.API().Replies(t.Context(), connect.NewRequest(&reprisev1.RepliesRequest{Session: "s"})))
+	stream.Receive()
+	asked := []uplink.Question{{Job: job.Id, Address: model.OwnAddress(stream.Msg().Address, model.JobID(job.Id), 0, 1)}}
+	stream.Close()
+	eventually(t, "a retry to leave its mark", func() bool {
+		_, err := send(1, 1000)
+		return connect.CodeOf(err) == connect.CodeDeadlineExceeded && g.uplink.Searched.Earliest(slices.Values(asked)) > 0
+	})
+	eventually(t, "the second message", func() bool { _, err := send(2, 0); return err == nil })
+	must(api.Wait(t.Context(), job.Id))
+	if got := must(send(1, 60_000)).Msg.Replies[0].Payload.GetJson(); got != "1" {
 		t.Errorf("the retry returns reply %s", got)
 	}
 }

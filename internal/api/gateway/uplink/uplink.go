@@ -21,6 +21,9 @@ const renewEvery = 500 * time.Millisecond
 
 // Uplink is safe for concurrent use.
 type Uplink struct {
+	// Searched says how far logs have been read for the replies to repeated questions.
+	Searched Bookmarks
+
 	// Jobs follows the grid.
 	Jobs *Feed
 	// Replies has the latest replies to all sessions.

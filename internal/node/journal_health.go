@@ -85,10 +85,11 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 			monitor.NotReady(status, fmt.Sprintf("lane %d has no leader that it can hear", id))
 		}
 	}
+	stuck := h.pulse.stuckFor()
+	status.DiskStuck = stuck >= stall.Limit
 	if status.DiskFreeBytes = freeBytes(h.fs); !h.journal.Log().Writable() {
 		monitor.NotReady(status, fmt.Sprintf("its disk is full or failing, with %d MiB free; free some space, or replace the disk", status.DiskFreeBytes>>20))
-	} else if stuck := h.pulse.stuckFor(); stuck >= stall.Limit {
-		status.DiskStuck = true
+	} else if status.DiskStuck {
 		monitor.NotReady(status, fmt.Sprintf("its disk has finished no write for %v; check the disk, or replace the node", stuck.Truncate(time.Second)))
 	}
 	status.DiskLastsSeconds = h.filling.seconds.Load()

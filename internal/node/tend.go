@@ -31,14 +31,15 @@ func (o *Options) tend(ctx context.Context, api *gateway.Gateway, mesh *live.Nod
 			continue
 		}
 		control, _ := monitor.Ask[*reprisev1.LocalReplica](ctx, mesh, actor.LanePort(model.ControlLane), lane.Describe{})
-		heard, answered := monitor.Ask[[]model.NodeID](ctx, mesh, actor.PortMonitor, monitor.WhoReports{})
+		heard, answered := monitor.Ask[monitor.Reporting](ctx, mesh, actor.PortMonitor, monitor.WhoReports{})
 		if !answered || control.GetLeader() == "" {
 			continue
 		}
-		if tender.Watch(topology, heard, tendEvery); control.Leader == o.ID.String() && tender.HasWork(topology) {
+		tender.Stuck = heard.Stuck
+		if tender.Watch(topology, heard.All, tendEvery); control.Leader == o.ID.String() && tender.HasWork(topology) {
 			began := time.Now()
 			api.Tend(ctx, &tender)
-			tender.Watch(topology, heard, min(time.Since(began), 2*tendEvery)) // A survey waits for the silent.
+			tender.Watch(topology, heard.All, min(time.Since(began), 2*tendEvery)) // A survey waits for the silent.
 		}
 	}
 }

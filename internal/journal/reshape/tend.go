@@ -25,6 +25,8 @@ const leadAfter = 3 * time.Second
 type Tender struct {
 	// ReplaceAfter is how long a journal node is silent before its replicas move.
 	ReplaceAfter time.Duration
+	// Stuck are the journal nodes that say that their disks finish no writes.
+	Stuck []model.NodeID
 
 	silentFor map[uint32]time.Duration
 }
@@ -44,11 +46,12 @@ func (t *Tender) overdue(topology *journalpb.Topology, id uint32) bool {
 	return t.silentFor[id] >= t.ReplaceAfter && !slices.Contains(topology.Drained, id)
 }
 
-// leadStrays reports whether some lane prefers a leader that is silent, though it has another replica in the preferred zone.
+// leadStrays reports whether some lane prefers a leader that is silent or stuck, though it has a sound replica in the preferred zone.
 func (t *Tender) leadStrays(topology *journalpb.Topology) bool {
+	stuck := func(id uint32) bool { return slices.Contains(t.Stuck, model.NodeID(id)) }
 	return slices.ContainsFunc(topology.Lanes, func(lane *journalpb.LaneConfig) bool {
-		return t.silentFor[lane.Replicas[0]] >= leadAfter &&
-			slices.ContainsFunc(lane.Replicas, func(id uint32) bool { return inLeaderZone(topology, id) && t.silentFor[id] == 0 })
+		return (t.silentFor[lane.Replicas[0]] >= leadAfter || stuck(lane.Replicas[0])) &&
+			slices.ContainsFunc(lane.Replicas, func(id uint32) bool { return inLeaderZone(topology, id) && t.silentFor[id] == 0 && !stuck(id) })
 	})
 }
 

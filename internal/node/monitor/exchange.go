@@ -37,6 +37,7 @@ type exchange struct {
 type heard struct {
 	status *reprisev1.NodeStatus // nil for a journal node, which is asked directly
 	at     time.Duration
+	stuck  bool // a journal node's disk is
 }
 
 // report is the node's own status, to be sent out.
@@ -45,8 +46,11 @@ type report struct{ status *reprisev1.NodeStatus }
 // getHeard asks for a NodeStatuses without the node's own.
 type getHeard struct{}
 
-// WhoReports asks a control replica's monitor for the journal nodes whose reports keep coming, as a []model.NodeID.
+// WhoReports asks a control replica's monitor for the journal nodes whose reports keep coming.
 type WhoReports struct{}
+
+// Reporting is the answer. Stuck are those whose disks finish no writes.
+type Reporting struct{ All, Stuck []model.NodeID }
 
 // ping asks the actor to answer with the same.
 type ping struct{}
@@ -149,9 +153,9 @@ func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
 	_, known := e.heard[from.Node]
 	switch {
 	case from.Node.Role() == model.Journal:
-		e.heard[from.Node] = heard{at: e.env.Uptime()}
+		e.heard[from.Node] = heard{at: e.env.Uptime(), stuck: status.DiskStuck}
 	case proto.Size(status) <= maxStatusBytes:
-		e.heard[from.Node] = heard{status, e.env.Uptime()}
+		e.heard[from.Node] = heard{status: status, at: e.env.Uptime()}
 	default:
 		return
 	}
@@ -182,10 +186,12 @@ func (e *exchange) noted(m *meshpb.StatusNoted) {
 	}
 }
 
-func (e *exchange) reporting() (journals []model.NodeID) {
+func (e *exchange) reporting() (journals Reporting) {
 	for id, h := range e.heard {
 		if h.status == nil && e.env.Uptime()-h.at < reportEvery*3/2 {
-			journals = append(journals, id)
+			if journals.All = append(journals.All, id); h.stuck {
+				journals.Stuck = append(journals.Stuck, id)
+			}
 		}
 	}
 	return journals

@@ -6,8 +6,8 @@
 
 **Cause.** Growth asked which topology a journal node had adopted, and whether a worker was up. A start goes by their disks.
 
-**Fix.** Growth waits until each journal node has saved the return, and a node repeats a save of that which failed. [All workers but one](workers-that-failed-missed-a-growth.md) must have saved it too.
+**Fix.** Growth waits until each journal node has saved the return, and a node repeats any save of the topology that failed. [All workers but one](workers-that-failed-missed-a-growth.md) must have saved it too.
 
-**Tests.** `TestGrowthOntoAResumedNodeGoesByWhatDisksHold`, `TestAReturnCountsAsSavedOnceTheDiskHasTakenIt`, `TestAWorkerReportsAReturnOnlyOnceItsDiskHoldsIt`.
+**Tests.** `TestGrowthOntoAResumedNodeGoesByWhatDisksHold`, `TestATopologyCountsAsSavedOnceTheDiskHasTakenIt`, `TestAWorkerReportsAReturnOnlyOnceItsDiskHoldsIt`.
 
 **Cost.** Such growth waits for a journal node whose disk has been failing since before the return. Repairs and moves do not wait.

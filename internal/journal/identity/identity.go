@@ -156,7 +156,7 @@ func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
 
 // Anew is Open for a folder that a restore is to fill. It drops what the old cluster has left there.
 func Anew(cfg Config) (*Record, error) {
-	if err := errors.Join(remove(cfg.Disk, FileName), forget(cfg.Disk)); err != nil {
+	if err := errors.Join(disk.Discard(cfg.Disk, FileName), forget(cfg.Disk)); err != nil {
 		return nil, err
 	}
 	r, err := Open(cfg)
@@ -173,24 +173,17 @@ func holdsJournal(files disk.FS) bool {
 
 // forget drops the files that would mislead a node in another cluster.
 func forget(files disk.FS) error {
-	return errors.Join(remove(files, addressesFile), forgetLineage(files))
+	return errors.Join(disk.Discard(files, addressesFile), forgetLineage(files))
 }
 
 // forgetLineage is forget, but for the journal nodes' addresses.
 func forgetLineage(files disk.FS) error {
-	return errors.Join(operators.Forget(files), roll.Forget(files), remove(files, originFile), forgetHistory(files))
+	return errors.Join(operators.Forget(files), roll.Forget(files), disk.Discard(files, originFile), forgetHistory(files))
 }
 
 // forgetHistory drops those that would mislead it in another lineage. Operators' tokens stay revoked in all.
 func forgetHistory(files disk.FS) error {
 	return errors.Join(witness.Forget(files), server.ForgetTopology(files), files.SyncDir("."))
-}
-
-func remove(files disk.FS, name string) error {
-	if err := files.Remove(name); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 func load(files disk.FS) (*journalpb.Identity, error) {

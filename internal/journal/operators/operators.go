@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -93,10 +92,7 @@ func Open(cfg Config) *Book {
 
 // Forget deletes what a disk remembers, which must be of another cluster than its node now serves.
 func Forget(files disk.FS) error {
-	if err := files.Remove(fileName); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return disk.Discard(files, fileName)
 }
 
 func (b *Book) add(tokens []*journalpb.Token) {

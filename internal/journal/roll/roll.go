@@ -6,8 +6,6 @@ package roll
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -54,10 +52,7 @@ func (r *Roll) Close() { r.saving.Wait(nil) }
 
 // Forget deletes what a disk remembers, which must be of another cluster than its node now serves.
 func Forget(files disk.FS) error {
-	if err := files.Remove(fileName); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return disk.Discard(files, fileName)
 }
 
 // Hear notes what lasts of a node's own report.

@@ -37,6 +37,8 @@ type supervisor struct {
 	hosting    bool
 	callers    *witness.Callers
 	departures map[model.LaneID]departure
+	// tried is the last topology that it has tried to save.
+	tried *journalpb.Topology
 }
 
 type tick struct{}
@@ -87,7 +89,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		s.adopt(s.Topology())
 	case tick:
 		s.askAboutLeaving()
-		s.saveReturns()
+		s.saveAgain()
 		s.relay.Expire()
 		s.stranded.Sweep()
 		nodes := s.Topology().Nodes
@@ -131,13 +133,14 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 }
 
 func (s *supervisor) save(topology *journalpb.Topology) {
-	log := s.env.Log()
+	log, first := s.env.Log(), s.tried != topology
+	s.tried = topology
 	write := func() {
-		if err := SaveTopology(s.cfg.Disk, topology); err != nil {
-			log.Warn("cannot save the topology; a restart will ask the other nodes for it", "error", err)
-			return
+		if err := SaveTopology(s.cfg.Disk, topology); err == nil {
+			s.saved.Store(topology.Version)
+		} else if first {
+			log.Warn("cannot save the topology; this node keeps trying", "error", err)
 		}
-		s.saved.Store(topology.Version)
 	}
 	if s.cfg.Background == nil {
 		write()
@@ -146,10 +149,9 @@ func (s *supervisor) save(topology *journalpb.Topology) {
 	}
 }
 
-// saveReturns tries again while the disk lacks a drained node's return, since no lane grows onto that node until then.
-func (s *supervisor) saveReturns() {
-	topology := s.Topology()
-	if slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool { return n.ResumedIn > s.SavedVersion() }) {
+// saveAgain repeats a save that has not succeeded.
+func (s *supervisor) saveAgain() {
+	if topology := s.Topology(); topology.Version > max(s.SavedVersion(), 1) { // The first is in the configuration.
 		s.save(topology)
 	}
 }
@@ -205,3 +207,6 @@ func LoadTopology(fs disk.FS) (*journalpb.Topology, error) {
 	}
 	return &topology, ledger.CheckTopology(&topology)
 }
+
+// ForgetTopology deletes what SaveTopology saved, if anything.
+func ForgetTopology(fs disk.FS) error { return disk.Discard(fs, topologyFile) }

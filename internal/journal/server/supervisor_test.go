@@ -10,7 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
-func TestAReturnCountsAsSavedOnceTheDiskHasTakenIt(t *testing.T) {
+func TestATopologyCountsAsSavedOnceTheDiskHasTakenIt(t *testing.T) {
 	self, files := actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.PortMain}, disk.NewMem(1)
 	open := func() *Node {
 		n, err := Open(Config{ID: self.Node, Disk: files, Topology: &journalpb.Topology{Version: 1}})
@@ -22,7 +22,7 @@ func TestAReturnCountsAsSavedOnceTheDiskHasTakenIt(t *testing.T) {
 	n := open()
 	s := n.Start(actortest.NewEnv(self))
 	files.SetCapacity(1)
-	s.Receive(self, &journalpb.Topology{Version: 2, Nodes: []*journalpb.JournalNode{{Id: uint32(self.Node), ResumedIn: 2}}})
+	s.Receive(self, &journalpb.Topology{Version: 2, Nodes: []*journalpb.JournalNode{{Id: uint32(self.Node)}}})
 	if n.Topology().Version != 2 || n.SavedVersion() != 0 {
 		t.Errorf("on a full disk, it knows version %d, and claims to have saved %d", n.Topology().Version, n.SavedVersion())
 	}

@@ -165,10 +165,7 @@ func Remembers(files disk.FS) bool {
 
 // Forget deletes what a witness has saved, which must be of another cluster than its node now serves.
 func Forget(files disk.FS) error {
-	if err := files.Remove(fileName); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return disk.Discard(files, fileName)
 }
 
 // Receive implements actor.Actor.

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"path"
 )
 
@@ -40,4 +41,12 @@ func ReadFile(fsys FS, name string) ([]byte, error) {
 	data := make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), data)
 	return data, err
+}
+
+// Discard removes a file, if it exists.
+func Discard(fsys FS, name string) error {
+	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

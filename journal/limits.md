@@ -20,6 +20,8 @@ program the same files, clocks and messages, and demand different things of it. 
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
 | A missed revocation | [Running a cluster](../docs/operations.md#let-people-in) | `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` |
+| A lone node with sealed keys | [Credentials](credentials.md#what-it-costs-and-what-is-left) | `TestALoneNodeWithSealedKeysGivesItsStatus` |
+| A worker that an upgrade leaves down | [The roll](roll.md#what-is-left) | `TestAWorkerThatStaysDownAfterAnUpgradeIsMissed` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
 
@@ -139,6 +141,10 @@ A journal node that restarts while its partners are down has the same disk and i
 ## A name that an earlier release issued offline
 
 Until its node starts, such a name is only in the folder that issued it. The cluster and an older folder are as if it had never been issued, and must then give it out.
+
+## A worker that an upgrade leaves down
+
+Earlier releases saved no list of the workers that had run, and placement is not journaled. So a worker that stays down can leave the same folders as a name in the configuration that was never started, as where all workers joined by token. That cluster must count as healthy.
 
 ## A frozen agent
 

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestADeadAgentIsStillListedAfterTheJournalNodesRestart(t *testing.T) {
@@ -35,5 +39,25 @@ func TestADeadAgentIsStillListedAfterTheJournalNodesRestart(t *testing.T) {
 	})
 	if !lists(status) {
 		t.Error("agent-1 is forgotten")
+	}
+}
+
+// An earlier release kept no roll, and a configuration names workers that need never run.
+func TestAWorkerThatStaysDownAfterAnUpgradeIsMissed(t *testing.T) {
+	tier.RealClock(t)
+	t.Parallel()
+	knownbug.Fails(t, "worker-3 is forgotten")
+	c := nodetest.New(t, local.Shape{Journals: 1, Lanes: 1, Workers: 3})
+	cluster := operator.Cluster{API: c.Client}
+	c.Start(c.Nodes()...)
+	must(t, cluster.AwaitHealthy(t.Context()))
+	c.Stop(c.Nodes()...)
+	must(t, os.Remove(filepath.Join(c.DataDir(config.ID("journal-1")), "roll")))
+	c.Start(config.ID("journal-1"), config.ID("worker-1"), config.ID("worker-2"))
+	c.Wait(c.Submit(returnsOne, nil))
+	status, err := cluster.Status(t.Context())
+	must(t, err)
+	if !slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool { return node.Node == "worker-3" }) {
+		t.Error("worker-3 is forgotten")
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/sealed"
+	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 // site runs each node from a folder of its own, which has only what the manual sends to its machine.
@@ -179,6 +181,28 @@ func TestMachinesJoinByTokenAndLeaveWithoutKeys(t *testing.T) {
 	if left := s.read("journal-4/credentials/journal-4.keys") + s.read("journal-4/credentials/journal-4.pads"); left != "{}\n{}\n" {
 		t.Errorf("once it has heard of its removal, it keeps %s", left)
 	}
+}
+
+// It cannot differ from a node that was removed while it was stopped.
+func TestALoneNodeWithSealedKeysGivesItsStatus(t *testing.T) {
+	tier.RealClock(t)
+	t.Parallel()
+	knownbug.Fails(t, "is up, but cannot open its sealed keys")
+	s, journals := site{newUser(t), map[string]*exec.Cmd{}}, []string{"journal-1", "journal-2", "journal-3"}
+	s.ok("init", "--dir", ".reprise", "--lanes", "1", "--providers", "", "127.0.0.1:1", "127.0.0.1:3", "127.0.0.1:5")
+	s.moveToFreePorts(6)
+	for _, name := range journals {
+		s.handOut(name)
+		s.startJournal(name)
+	}
+	s.start("founding", "cluster", "wait", "--timeout", commandLimit.String())
+	s.awaitNodes("are sealed", isSealed, journals...)
+	for machine := range s.processes {
+		s.kill(machine)
+	}
+	s.startJournal("journal-1")
+	s.eventually("it listens", func() bool { return strings.Contains(s.read("journal-1.log"), "serving") })
+	s.ok("cluster")
 }
 
 // lacks is false while a node is replacing the file.

@@ -92,3 +92,16 @@ func TestARemovedNodeEndsNoLineage(t *testing.T) {
 	meet(worker, member)
 	wantError(t, member.Ended(), "which a recovery has replaced")
 }
+
+func TestARemovedNodeEndsNoLineageThroughOneThatMissedTheRemoval(t *testing.T) {
+	knownbug.Fails(t, "which a recovery has replaced")
+	party, members := journals(t, "a")[2], journals(t, "a")
+	party.must(party.Enter("b", &historypb.Origin{Lineage: "a", Ended: Ending(nil, "a")}, party.Founding))
+	topology := proto.CloneOf(party.Founding)
+	topology.Removed = []uint32{uint32(party.Self)}
+	members[0].NoteTopology(topology)
+	meet(party, members[1])
+	if meet(members[1], members[0]); members[0].Ended() != nil {
+		t.Error(members[0].Ended())
+	}
+}

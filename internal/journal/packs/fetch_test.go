@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var asker, peer = model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 2)
@@ -157,9 +158,9 @@ func TestADeadPeerIsNotAskedFirstForEveryPack(t *testing.T) {
 	}
 }
 
-// A node that was emptied votes only once it has the old packs. Here new ones come faster than its disk takes them.
-func TestNewPacksDoNotStarveAStoreThatIsBeingFilled(t *testing.T) {
-	const old, seconds = 120, 40
+// fillSlowStore has a store fetch so many old packs, while new ones come faster than its disk takes them.
+func fillSlowStore(t *testing.T, old int) (*Store, []*journalpb.CheckpointRef) {
+	const seconds = 40
 	s, sim := newSeries(t), simnet.New(1)
 	contents := map[ID][]byte{}
 	var refs []*journalpb.CheckpointRef
@@ -201,6 +202,20 @@ func TestNewPacksDoNotStarveAStoreThatIsBeingFilled(t *testing.T) {
 		}).Start()
 	}
 	sim.Run(seconds * time.Second)
+	return store, refs
+}
+
+func TestAStoreIsFilledThoughPacksComeFasterThanItsDiskTakesThem(t *testing.T) {
+	knownbug.Fails(t, "packs are still awaited")
+	if store, _ := fillSlowStore(t, 10); store.lack(false).Awaited > 0 {
+		t.Errorf("%d packs are still awaited", store.lack(false).Awaited)
+	}
+}
+
+// A node that was emptied votes only once it has the old packs.
+func TestNewPacksDoNotStarveAStoreThatIsBeingFilled(t *testing.T) {
+	const old = 120
+	store, refs := fillSlowStore(t, old)
 	had := 0
 	for _, ref := range refs[:old] {
 		had += store.holds(ref.Layout.Packs)

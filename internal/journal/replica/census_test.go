@@ -203,35 +203,39 @@ func TestACensusDropsTestimonyFromBeforeARestart(t *testing.T) {
 }
 
 // Entries are committed by five voters, but lie only with two that forget them, and with the newcomer, which has yet to hear of its promotion.
+func (p *play) forgetBesideANewcomer(founders []model.NodeID) {
+	a, b, c, newcomer := founders[0], founders[1], founders[2], node(5)
+	var promotion uint64
+	p.sim.Isolate(p.witnesses...)
+	p.wanted = nodes(5)
+	p.add(newcomer)
+	p.host(a, 0).PromoteOnly(func(model.NodeID) bool {
+		promotion = p.host(a, 0).last.index + 1
+		p.link(among(a, b, newcomer))
+		return true
+	})
+	p.await(5*time.Second, "the promotion", func() bool { return promotion > 0 })
+	p.sim.Run(30 * ms)
+	p.link(among(a, c))
+	untold := p.sim.Rand().IntN(2) == 0 // No other voter hears of the commit either.
+	p.sim.Filter = func(from, to actor.Addr, msg any) bool {
+		if untold && from.Node == a && to.Node == c && p.host(a, 0).commit >= promotion {
+			return false
+		}
+		if m := raftOf(msg); m != nil {
+			m.Entries = slices.DeleteFunc(slices.Clone(m.Entries), func(e *meshpb.RaftEntry) bool { return e.Index > promotion })
+		}
+		return p.passes(from, to, msg)
+	}
+	p.await(time.Second, "a later commit", func() bool { return p.committed(0) > promotion })
+	p.restart(a)
+	p.restart(b)
+	p.sim.Filter = nil
+}
+
 func TestACensusCountsTheLogOfANewcomerThatCannotStand(t *testing.T) {
 	eachPlay(t, 4, func(p *play, founders []model.NodeID) {
-		a, b, c, newcomer := founders[0], founders[1], founders[2], node(5)
-		var promotion uint64
-		p.sim.Isolate(p.witnesses...)
-		p.wanted = nodes(5)
-		p.add(newcomer)
-		p.host(a, 0).PromoteOnly(func(model.NodeID) bool {
-			promotion = p.host(a, 0).last.index + 1
-			p.link(among(a, b, newcomer))
-			return true
-		})
-		p.await(5*time.Second, "the promotion", func() bool { return promotion > 0 })
-		p.sim.Run(30 * ms)
-		p.link(among(a, c))
-		untold := p.sim.Rand().IntN(2) == 0 // No other voter hears of the commit either.
-		p.sim.Filter = func(from, to actor.Addr, msg any) bool {
-			if untold && from.Node == a && to.Node == c && p.host(a, 0).commit >= promotion {
-				return false
-			}
-			if m := raftOf(msg); m != nil {
-				m.Entries = slices.DeleteFunc(slices.Clone(m.Entries), func(e *meshpb.RaftEntry) bool { return e.Index > promotion })
-			}
-			return p.passes(from, to, msg)
-		}
-		p.await(time.Second, "a later commit", func() bool { return p.committed(0) > promotion })
-		p.restart(a)
-		p.restart(b)
-		p.sim.Filter = nil
+		p.forgetBesideANewcomer(founders)
 		p.settle(5*time.Second, p.wanted...)
 	})
 }

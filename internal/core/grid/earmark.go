@@ -92,7 +92,11 @@ func (g *Grid) givesWay(r *reservation) bool {
 // mayPass reports whether a booker has the better right to some time. Stated times need cost no use to leave no hole, so none passes an overdue request.
 func (g *Grid) mayPass(r *reservation, w *waiter) bool {
 	j := r.part.job
-	return (r.kind != statedTime || !g.overdue(w)) && g.order.Against(&w.Request, g.userOf(j), r.device.bookedBy(j.account)) > 0
+	held := r.device.bookedBy(j.account)
+	if r.kind == statedTime && g.Rules().CountsSpoiltHoles() {
+		held += min(w.Least, leastOverdue)
+	}
+	return (r.kind != statedTime || !g.overdue(w)) && g.order.Against(&w.Request, g.userOf(j), held) > 0
 }
 
 // earmarkJointRequests is for the lines that have a free device, which other requests are about to take. They take turns to come first.

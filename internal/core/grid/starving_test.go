@@ -113,15 +113,23 @@ func TestTinyStatedWindowsThatAreHeldAlreadyDelayNoTurnForWeeks(t *testing.T) {
 }
 
 // Ada has used more than the hog's windows come to.
-func TestTinyStatedWindowsPassNoRequestThatCameFirst(t *testing.T) {
+func TestTinyStatedWindowsPassNoRequestThatCameFirst(t *testing.T) { bookTinyWindowsLater(t, 60*second) }
+
+func TestTinyStatedWindowsPassNoHeavyUsersRequestForADay(t *testing.T) {
 	knownbug.Fails(t, "still waits")
+	bookTinyWindowsLater(t, 2*hour)
+}
+
+func bookTinyWindowsLater(t *testing.T, used model.Time) {
 	c, hog, ada, served := newThrong(t, 1), model.CellOf(1, 0, lanes), model.CellOf(2, 0, lanes), false
 	c.stranger = func(w *journalpb.Granted) { served = served || model.Time(w.End-w.Start) == hour }
 	c.apply(submit("hog", "", program, &reprisev1.JobSpec{}), submit("ada", "", program, &reprisev1.JobSpec{}))
-	c.apply(requests(ada, book(1, "p/0", 60*second)))
-	c.epoch(70 * second)
+	c.apply(requests(ada, book(1, "p/0", used)))
+	for c.epoch(70 * second); c.now < used; {
+		c.epoch(70 * second)
+	}
 	for id := uint64(1); id <= 52; id++ {
-		if c.apply(requests(hog, bookAt(id, model.Time(id)*hour/2, 10*ms))); id == 4 {
+		if c.apply(requests(hog, bookAt(id, used/hour*hour+model.Time(id)*hour/2, 10*ms))); id == 4 {
 			c.apply(requests(ada, joins(queued(2, "p/0", hour, c.now))))
 			c.epoch(3 * second)
 		}

@@ -32,3 +32,6 @@ func (s Set) CountsRivals() bool { return s.Version() >= 5 }
 
 // ForetellsExpress says that a request's place counts the express requests of those who have used more. Before, it left them out.
 func (s Set) ForetellsExpress() bool { return s.Version() >= 5 }
+
+// CountsSpoiltHoles says that a stated time which would pass a request counts as long as that request, up to an hour. Before, it counted as nothing.
+func (s Set) CountsSpoiltHoles() bool { return s.Version() >= 5 }

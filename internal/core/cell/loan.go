@@ -237,20 +237,20 @@ func (c *Cell) lentFor(r *reservation, cmd *command) int {
 	if !c.rules.KeepsLentDevices() {
 		return c.findLent(&r.want, request)
 	}
-	at := c.ownLent(cmd, r.window.device, request)
+	at := c.ownLent(r, cmd, r.window.device, request)
 	if at >= 0 || c.rules.LendsExactly() || c.lendsNoMore(cmd.process) || c.loan.outcomes.passed.Contains(cmd.id) {
 		return at
 	}
 	return c.findLent(&wish{device: r.window.device}, request)
 }
 
-// ownLent returns the index of the next outcome of a command's process, if that answers it on the device, or else -1.
-func (c *Cell) ownLent(cmd *command, device string, request [sha256.Size]byte) int {
+// ownLent returns the index of the next outcome of a command's process, if that answers it on the device, or else -1. Its reservation may be nil.
+func (c *Cell) ownLent(r *reservation, cmd *command, device string, request [sha256.Size]byte) int {
 	o, at := c.nextLent(cmd.process, false)
 	switch {
 	case o == nil, o.failure == NothingMoreLent, c.loan.outcomes.passed.Contains(cmd.id):
 		return -1
-	case o.failure == NotLent, c.rules.LendsExactly() && !o.answers(device, request):
+	case o.failure == NotLent, c.rules.LendsExactly() && !o.answers(device, request), c.rules.LendsInOrder() && r != nil && r.runsBefore(cmd):
 		c.loan.outcomes.passed.Insert(cmd.id)
 		c.loan.outcomes.passOver(at)
 		return -1
@@ -260,6 +260,16 @@ func (c *Cell) ownLent(cmd *command, device string, request [sha256.Size]byte) i
 	c.spend(fuelVisit)
 	cmd.promised = true
 	return at
+}
+
+// runsBefore reports whether an earlier command of the same process waits for the device. If any does, so does the latest.
+func (r *reservation) runsBefore(cmd *command) bool {
+	for _, other := range slices.Backward(r.commands) {
+		if other.process == cmd.process && other.id < cmd.id {
+			return !other.promised
+		}
+	}
+	return false
 }
 
 func (o *lentOutcome) answers(device string, request [sha256.Size]byte) bool {
@@ -283,11 +293,11 @@ func (c *Cell) lendWithoutWindow(handle uint64, cmd *command) bool {
 		return false
 	}
 	device, _ := c.loan.outcomes.windows.Get(handle)
-	at := c.ownLent(cmd, device, c.requestOf(cmd))
+	r := c.reservations.get(handle)
+	at := c.ownLent(r, cmd, device, c.requestOf(cmd))
 	if at < 0 {
 		return false
 	}
-	r := c.reservations.get(handle)
 	if r == nil {
 		r = &reservation{id: handle, handle: handle, holder: cmd.process}
 	}

@@ -25,3 +25,6 @@ func (s Set) KeepsSeenHandles() bool { return s.Version() >= 5 }
 // ForgivesLentRestarts says that a borrowed outcome clears the count of its process's last supervisor.
 // Before, failures that had been hours apart came at once, and ended a continuation of a job that had succeeded.
 func (s Set) ForgivesLentRestarts() bool { return s.Version() >= 5 }
+
+// LendsInOrder says that a command borrows nothing while an earlier one of its process and window waits for a device. Before, its outcome overtook that one's.
+func (s Set) LendsInOrder() bool { return s.Version() >= 5 }

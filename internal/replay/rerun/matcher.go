@@ -27,22 +27,32 @@ type matcher struct {
 	latest map[uint64]*command
 	// latestOf is the same for each of its processes.
 	latestOf map[uint64]*command
+	// queued has the ids of the commands that were left to the tape, in order.
+	queued map[queue][]uint64
 }
+
+// queue names the commands of one process in one of the rerun's reservations.
+type queue struct{ reservation, process uint64 }
 
 type recordedState struct {
 	// before and after are its neighbours in its process.
 	before, after *command
 	used          bool
-	// onTape says that its results arrive where the tape has them, and missed that one has gone by.
-	onTape, missed bool
+	// onTape says that its results arrive where the tape has them, and passed counts those that have gone by.
+	onTape bool
+	passed int
 }
 
-type match struct{ asked, recorded *command }
+type match struct {
+	asked, recorded *command
+	sentIn          model.Epoch
+}
 
 func newMatcher(commands []*command) matcher {
 	m := matcher{
 		states: map[*command]*recordedState{}, byRequest: map[string][]*command{}, borrowed: map[origin]*command{},
 		leftIn: map[uint64][]*command{}, open: map[uint64]*match{}, latest: map[uint64]*command{}, latestOf: map[uint64]*command{},
+		queued: map[queue][]uint64{},
 	}
 	lastOf := map[uint64]*command{}
 	for _, c := range commands {
@@ -97,7 +107,7 @@ func anyCommand(*command) bool { return true }
 func (m *matcher) passes(c *command) bool {
 	s := m.states[c]
 	if s != nil {
-		s.missed = true
+		s.passed++
 	}
 	return s != nil && s.onTape
 }
@@ -129,8 +139,13 @@ func (p *part) command(out *meshpb.Output) {
 		}
 		return
 	}
-	s := p.states[c]
-	if s.onTape = twin && !s.missed && (c.endedAt == 0 || p.seal.Time <= c.endedAt); !s.onTape {
+	s, q := p.states[c], queue{asked.reservation, asked.process}
+	if s.onTape = twin && s.passed == 0 && (c.endedAt == 0 || p.seal.Time <= c.endedAt); s.onTape {
+		p.queued[q] = append(p.queued[q], asked.id)
+	} else {
+		if !p.answerQueued(q, w) {
+			return
+		}
 		// What cut the command short does not happen here, so the job's own next try stands for it.
 		for c.outcome == nil && !abandoned(c.failure) && same(p.states[c].after) {
 			p.use(c)
@@ -149,8 +164,37 @@ func (p *part) command(out *meshpb.Output) {
 		}
 	}
 	p.use(c)
-	p.open[asked.id], p.latest[asked.reservation], p.latestOf[asked.process] = &match{asked, c}, c, c
+	p.open[asked.id], p.latest[asked.reservation], p.latestOf[asked.process] = &match{asked, c, model.Epoch(out.Epoch)}, c, c
 	p.dealt.answered(asked.id, asked.reservation, c)
+}
+
+// answerQueued comes before a command is answered at once, which would overtake those before it that wait for the tape.
+// If one of those has no outcome, it stops the rerun and returns false.
+func (p *part) answerQueued(q queue, w *window) bool {
+	defer delete(p.queued, q)
+	for _, id := range p.queued[q] {
+		m := p.open[id]
+		if m == nil || p.dealt.commands[id].rank != 0 {
+			continue // It has ended.
+		}
+		c, s := m.recorded, p.states[m.recorded]
+		if c.outcome == nil {
+			p.stopAt(m.asked, c, "has no recorded outcome")
+			return false
+		}
+		var rest []byte
+		skip := s.passed
+		for item := range model.Items(slices.Concat(c.streamed, c.outcome)) {
+			if skip > 0 && !isSettings(item) {
+				skip--
+			} else {
+				rest = item.Append(rest)
+			}
+		}
+		s.onTape = false
+		p.answer(m.asked, w, c, rest)
+	}
+	return true
 }
 
 // borrow notes a command that the job's own loan has answered.

@@ -170,3 +170,49 @@ def main(args):
 		t.Errorf("the job had the failures %v, and its continuation %v", job.Result, next.Result)
 	}
 }
+
+func TestNoBorrowedOutcomeOvertakesACommandThatRuns(t *testing.T) {
+	const source = `
+def sample():
+    w = book("p/0", 5.0)
+    sent = [run(w, program, wait = False) for program in "abc".elems()]
+    return sent == [recv(kind = "result").command for _ in sent]
+
+def main(args):
+    spawn(sample, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	for _, programs := range []string{"abcd", "aXcd"} {
+		if job = l.wait(l.continued(job, l.changed(source, "abc", programs))); job.Result.GetJson() != "true" {
+			t.Errorf("with %s, the outcomes are in order: %s %s", programs, job.Result.GetJson(), job.Error)
+		}
+	}
+}
+
+func TestALargerBatchGetsItsOutcomesInOrder(t *testing.T) {
+	const source = `
+def sample():
+    got = []
+    for batch in ["abc", "def"]:
+        w, left = book("p/0", 5.0), len(batch)
+        for program in batch.elems():
+            if program == "d":
+                sleep(0.15)
+            run(w, program, stream = True, wait = False)
+        while left:
+            m = recv(kind = "result")
+            got.append([m.command, m.value])
+            left -= int(m.last)
+        release(w)
+    return got
+
+def main(args):
+    spawn(sample, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	l.SlowShots = 20
+	l.wantSame(l.wait(l.submit(source, nil)), l.changed(source, `"abc", "def"`, `"abcdef"`))
+}

@@ -190,19 +190,19 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 // StartAgent puts a driver's devices into a cluster, with no data folder and no metrics. The caller closes the node.
 func StartAgent(o Options, credentials *pki.Credentials, driver agent.Driver) (*live.Node, error) {
 	members := access.NewMembers(o.Cluster.Topology())
-	mesh, err := o.startAgent(credentials, members, driver)
+	mesh, err := o.startAgent(credentials, members, driver, nil)
 	if err == nil {
 		monitor.Start(monitor.Config{Mesh: mesh, Members: members, Seeds: o.seeds(), Release: o.Release, ClockID: o.clockID()})
 	}
 	return mesh, err
 }
 
-func (o *Options) startAgent(credentials *pki.Credentials, members *access.Members, driver agent.Driver) (*live.Node, error) {
+func (o *Options) startAgent(credentials *pki.Credentials, members *access.Members, driver agent.Driver, trace agent.Trace) (*live.Node, error) {
 	mesh, err := live.Start(o.meshConfig(credentials, members))
 	if err != nil {
 		return nil, err
 	}
-	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.New(env, members.Topology(), driver) })
+	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.NewTraced(env, members.Topology(), driver, trace) })
 	return mesh, nil
 }
 
@@ -228,7 +228,14 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, memb
 	if closer, ok := driver.(interface{ Close() }); ok {
 		defer closer.Close()
 	}
-	mesh, err := o.startAgent(credentials, members, driver)
+	var trace agent.Trace
+	if opened, err := openTrace(o.tracePath()); err == nil {
+		trace = opened
+		defer opened.closeAfter(ctx)
+	} else {
+		o.Log.Info("if this agent crashes, even commands that it has not begun get outcome_unknown", "cause", err)
+	}
+	mesh, err := o.startAgent(credentials, members, driver, trace)
 	if err != nil {
 		return err
 	}

@@ -596,18 +596,32 @@ def test_a_command_is_not_blamed_for_a_lock_that_another_thread_kept_once(client
         assert session.submit([{"step": 1, "bystander": 1.5}], shots=1).result(60)[0].error is None
 
 
-@pytest.mark.known_bug("outcome_unknown")
-def test_a_command_that_is_sent_to_a_dead_agent_runs_at_its_successor(client, dial):
+@pytest.mark.parametrize("noticed", [False, True])
+def test_a_command_that_is_sent_to_a_dead_agent_runs_at_its_successor(client, dial, noticed):
+    before = len(dial.runs())
     with client.book("dial/dial", 600) as booking:
         booking.run({"step": 1}, shots=1, timeout=60)
         dial.agent().kill()
-        batch = booking.submit([{"step": 1}], shots=1)
         dial.process.wait(60)
+        client.submit(source="def main(args):\n    sleep(0.1)").wait(60)  # The first command's epoch is then over.
+        batch = booking.submit([{"step": 1}], shots=1)
+        eventually(lambda: not noticed or dial.states() == {True})
         dial.start()
         (outcome,) = batch.result(120)
-    assert outcome.error is None
-    if not any(each.error for each in booking.job.commands()):
-        pytest.skip("the agent's death was noticed before the command was sent")
+    assert (outcome.error, len(dial.runs())) == (None, before + 2)
+    assert booking.job.replay().identical
+
+
+def test_a_command_that_its_dead_agent_had_begun_is_not_sent_again(client, dial):
+    before = len(dial.runs())
+    with client.book("dial/dial", 600) as booking:
+        with dial.being("hold"):
+            batch = booking.submit([{"step": 1}], shots=1)
+            eventually(lambda: len(dial.runs()) > before)
+            dial.agent().kill()
+        dial.process.wait(60)
+        dial.start()
+        assert (batch.result(120)[0].error, len(dial.runs())) == ("outcome_unknown", before + 1)
 
 
 @pytest.mark.known_bug("'late' != 'late'")

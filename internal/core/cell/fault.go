@@ -173,6 +173,9 @@ func (c *Cell) faulted(fault *journalpb.FaultNotice) {
 			c.revoke(r, fault)
 		}
 	}
+	if fault.Started != nil {
+		c.stopAwaiting(fault.Started)
+	}
 	c.forfeit(forfeit...)
 	c.keep(keep...)
 	if c.rules.SparesBystanders() {

@@ -47,6 +47,41 @@ func (c *Cell) succeed(s *journalpb.Succession) {
 	}
 }
 
+// mayHaveBegun returns how many of a window's first commands the agent's last incarnation may have begun.
+func (r *reservation) mayHaveBegun(started *journalpb.Started) int {
+	n := len(r.commands)
+	if started != nil && r.window.agent == model.SourceNode(started.Incarnation) {
+		for n > 0 && r.commands[n-1].epoch > model.Epoch(started.ThroughEpoch) {
+			n--
+		}
+	}
+	return n
+}
+
+// failAtRestart ends the commands of a window that an agent's restart revokes.
+func (c *Cell) failAtRestart(r *reservation, started *journalpb.Started) {
+	n := r.mayHaveBegun(started)
+	unbegun := r.commands[n:]
+	r.commands = r.commands[:n]
+	c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
+	r.commands = append(r.commands, unbegun...)
+	c.failCommands(r, reprisev1.Reason_REASON_RESERVATION_REVOKED)
+}
+
+// stopAwaiting ends the commands that have outlasted their windows, if their agent has died without beginning any.
+func (c *Cell) stopAwaiting(started *journalpb.Started) {
+	c.spend(int64(c.reservations.len()) * fuelVisit)
+	for _, r := range slices.Collect(c.reservations.all) {
+		switch {
+		case r.mayHaveBegun(started) > 0:
+		case r.state == revoked:
+			c.failCommands(r, reprisev1.Reason_REASON_RESERVATION_REVOKED)
+		case r.state == over:
+			c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
+		}
+	}
+}
+
 // missed ends the commands of a window that was never opened. The window is remembered as usual,
 // since an agent that is behind may yet pass on what a free-running device produced in its time.
 func (c *Cell) missed(id uint64) {

@@ -394,7 +394,7 @@ func (c *Cell) revoke(r *reservation, fault *journalpb.FaultNotice) {
 	}
 	if fault.Reason == reprisev1.Reason_REASON_AGENT_RESTART {
 		c.leaveUnanswered(r)
-		c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
+		c.failAtRestart(r, fault.Started)
 	}
 	c.concludeWith(r, revoked, reprisev1.Reason_REASON_RESERVATION_REVOKED, c.awaitsAgent(r, fault))
 }

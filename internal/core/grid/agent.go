@@ -284,7 +284,11 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart,
 	if len(lost)+len(passed) > 0 {
 		f := g.newFault(in.ordinal, reprisev1.Reason_REASON_AGENT_RESTART, "")
 		f.info.Devices = names
+		if !a.gone() && a.incarnation != in.source && a.incarnation == start.Predecessor.GetIncarnation() {
+			f.started = &journalpb.Started{Incarnation: a.incarnation, ThroughEpoch: start.Predecessor.ThroughEpoch}
+		}
 		g.revoke(f, lost, g.now())
+		f.started = nil
 		g.addLosers(in.ordinal, passed)
 	}
 }

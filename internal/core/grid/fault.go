@@ -210,7 +210,7 @@ func (g *Grid) notify(f *fault, h *hit) {
 		}
 		if wholeJob || holds[i] {
 			*notice = journalpb.FaultNotice{
-				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action,
+				Fault: f.info.Id, Reason: f.info.Reason, Action: h.action, Started: f.started,
 				Devices: named, Revoked: revoked[i], Kept: kept[i], WholeJob: wholeJob, Lost: g.refundFor(f, h, p, receipts[i]), Abort: g.abortFor(f, h),
 			}
 			g.send(p, g.encode(faultField, notice), h.action == reprisev1.Action_ACTION_TERMINATE)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 // fault is a fault with its scope. All of it is overlay.
@@ -14,6 +15,8 @@ type fault struct {
 	changed bool
 	// keepUntil is when the scope was last able to grow. It is forgotten a retention later.
 	keepUntil model.Time
+	// started is for the notices of an agent's restart. It is set only while those are made.
+	started *journalpb.Started
 
 	// These index info's lists.
 	scope          map[uint64]bool

@@ -81,6 +81,10 @@ type Agent struct {
 	inCharge bool
 	applied  uint64
 
+	// tracer may be nil. It was last given the epoch traced.
+	tracer Trace
+	traced model.Epoch
+
 	lease lease
 	pool  pool
 	due   bool // something has happened that the devices should see
@@ -92,8 +96,13 @@ type Agent struct {
 
 // New starts a new incarnation of the agent that env belongs to.
 func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
+	return NewTraced(env, topology, driver, nil)
+}
+
+// NewTraced is New for an agent that may have a trace.
+func NewTraced(env actor.Env, topology *journalpb.Topology, driver Driver, trace Trace) *Agent {
 	a := &Agent{
-		env: env, driver: driver, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
+		env: env, driver: driver, tracer: trace, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{}, pool: pool{byJob: map[model.JobID]int{}},
 	}
@@ -108,9 +117,11 @@ func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 		}
 		a.devices, a.byName[d.name] = append(a.devices, d), d
 	}
-	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{
-		AgentStart: &journalpb.AgentStart{Provider: provider, Devices: devices},
-	}})
+	start := &journalpb.AgentStart{Provider: provider, Devices: devices}
+	if trace != nil {
+		start.Predecessor = trace.Left()
+	}
+	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: start}})
 	env.After(0, heartbeat{})
 	return a
 }

@@ -42,6 +42,7 @@ func (a *Agent) receiveCommand(m *meshpb.Command) {
 	}
 	command := &Command{
 		Window: &w.Window, Number: number, Tag: m.GetTag(), Payload: m.GetPayload(), MayEndEarly: a.lease.inForce, startBy: &a.lease.startBy,
+		sentIn: model.Epoch(m.GetEpoch()),
 	}
 	d := a.devices[w.Device]
 	urgent := number == w.nextCommand && (w == d.acquired || w == d.next())
@@ -75,7 +76,7 @@ func (w *window) ready() *Command {
 
 func (a *Agent) startCommand(now model.Time, w *window) {
 	command := w.ready()
-	if command == nil || !w.contains(now) {
+	if command == nil || !w.contains(now) || !a.trace(command.sentIn) {
 		return
 	}
 	delete(w.queued, command.Number)

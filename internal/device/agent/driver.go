@@ -135,6 +135,7 @@ type Command struct {
 
 	startBy   *atomic.Int64
 	startedAt model.Time
+	sentIn    model.Epoch
 	// stopped says that a Stopper has been asked to end it.
 	stopped bool
 }

@@ -40,6 +40,7 @@ type world struct {
 	node    *simnet.Node
 	journal *simnet.Node
 	driver  *scriptedDriver
+	trace   memoryTrace
 
 	epoch     uint64
 	schedule  *journalpb.Schedule
@@ -75,7 +76,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	topology := &journalpb.Topology{Nodes: []*journalpb.JournalNode{{Id: uint32(journalNode)}}, Lanes: []*journalpb.LaneConfig{lane, lane}}
 	w.node = w.sim.Add(agentAddr.Node, func(n *simnet.Node) {
 		w.driver.open, w.driver.running = [2]*agent.Window{}, nil
-		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.New(env, topology, w.driver) })
+		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.NewTraced(env, topology, w.driver, &w.trace) })
 	})
 	w.seal()
 	w.runTo(50 * ms)

@@ -43,7 +43,7 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 		a.wokeAt, a.due = 0, true
 	}
 	if saved, ok := a.outbox.startSaved(); ok && !a.inCharge && epoch > saved {
-		a.stop()
+		a.stop(ErrSuperseded)
 	}
 }
 
@@ -68,11 +68,12 @@ func (a *Agent) updateStanding(schedule *journalpb.Schedule) {
 	mine := schedule.GetIncarnation() == a.outbox.source
 	switch {
 	case !mine && a.inCharge:
-		a.stop()
+		a.stop(ErrSuperseded)
 		return
 	case !mine:
 		return
 	case !a.inCharge:
+		a.trace(a.epoch)
 		a.listen()
 	}
 	a.inCharge, a.applied = true, schedule.GetAppliedSeq()
@@ -93,7 +94,7 @@ func (a *Agent) updateStanding(schedule *journalpb.Schedule) {
 }
 
 // stop gives up every device, and ends the node.
-func (a *Agent) stop() {
+func (a *Agent) stop(cause error) {
 	if a.stopped {
 		return
 	}
@@ -101,7 +102,7 @@ func (a *Agent) stop() {
 		a.release(a.now(), d)
 	}
 	a.stopped = true
-	a.env.Fail(ErrSuperseded)
+	a.env.Fail(cause)
 }
 
 func (a *Agent) updateWindows(schedule *journalpb.Schedule, whole bool, sealed model.Time) {

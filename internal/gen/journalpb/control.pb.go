@@ -68,7 +68,7 @@ func (x WrongSend_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WrongSend_Kind.Descriptor instead.
 func (WrongSend_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // The body of a control input: something the outside world tells the grid.
@@ -1627,9 +1627,11 @@ func (x *Share) GetWith() []string {
 
 // A new incarnation of an agent: the input's source. It fences off the one before.
 type AgentStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
-	Devices       []*reprisev1.Device    `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Provider string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Devices  []*reprisev1.Device    `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"`
+	// What an incarnation that has ended left on this machine, if anything. Since semantics 5.
+	Predecessor   *Started `protobuf:"bytes,3,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1680,66 @@ func (x *AgentStart) GetDevices() []*reprisev1.Device {
 	return nil
 }
 
+func (x *AgentStart) GetPredecessor() *Started {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+// An incarnation of an agent has started no command that was sent after some epoch, in or before which it took charge.
+type Started struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ThroughEpoch  uint64                 `protobuf:"varint,2,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Started) Reset() {
+	*x = Started{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Started) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Started) ProtoMessage() {}
+
+func (x *Started) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Started.ProtoReflect.Descriptor instead.
+func (*Started) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Started) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Started) GetThroughEpoch() uint64 {
+	if x != nil {
+		return x.ThroughEpoch
+	}
+	return 0
+}
+
 // These agents have left the cluster, so others may speak for their providers. A repeat does nothing. Since semantics 2.
 type RemovedAgents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1688,7 +1750,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1762,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1775,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -1740,7 +1802,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1814,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1827,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -1819,7 +1881,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1893,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1906,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -1876,7 +1938,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1950,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1963,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -1976,7 +2038,7 @@ type WrongSend struct {
 
 func (x *WrongSend) Reset() {
 	*x = WrongSend{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2050,7 @@ func (x *WrongSend) String() string {
 func (*WrongSend) ProtoMessage() {}
 
 func (x *WrongSend) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2063,7 @@ func (x *WrongSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongSend.ProtoReflect.Descriptor instead.
 func (*WrongSend) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WrongSend) GetKind() WrongSend_Kind {
@@ -2063,7 +2125,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2137,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2150,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Token) GetId() string {
@@ -2182,7 +2244,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2256,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2269,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Login) GetRevision() uint64 {
@@ -2268,7 +2330,7 @@ type LoginStep struct {
 
 func (x *LoginStep) Reset() {
 	*x = LoginStep{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2342,7 @@ func (x *LoginStep) String() string {
 func (*LoginStep) ProtoMessage() {}
 
 func (x *LoginStep) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2355,7 @@ func (x *LoginStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginStep.ProtoReflect.Descriptor instead.
 func (*LoginStep) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoginStep) GetToken() *Token {
@@ -2343,7 +2405,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2417,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2430,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Person) GetUser() string {
@@ -2426,7 +2488,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2500,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2513,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Quota) GetProject() string {
@@ -2496,7 +2558,7 @@ type Allotment struct {
 
 func (x *Allotment) Reset() {
 	*x = Allotment{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2570,7 @@ func (x *Allotment) String() string {
 func (*Allotment) ProtoMessage() {}
 
 func (x *Allotment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2583,7 @@ func (x *Allotment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allotment.ProtoReflect.Descriptor instead.
 func (*Allotment) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Allotment) GetName() string {
@@ -2557,7 +2619,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2631,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2644,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -2624,7 +2686,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2698,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2759,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2771,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,11 +3021,15 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0fcollected_epoch\x18\x04 \x01(\x04R\x0ecollectedEpoch\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04with\x18\x02 \x03(\tR\x04with\"V\n" +
+	"\x04with\x18\x02 \x03(\tR\x04with\"\x95\x01\n" +
 	"\n" +
 	"AgentStart\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12,\n" +
-	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"%\n" +
+	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\x12=\n" +
+	"\vpredecessor\x18\x03 \x01(\v2\x1b.reprise.journal.v1.StartedR\vpredecessor\"P\n" +
+	"\aStarted\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
+	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\"%\n" +
 	"\rRemovedAgents\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xac\x01\n" +
 	"\vDevicesDown\x12\x18\n" +
@@ -3061,7 +3127,7 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(WrongSend_Kind)(0),               // 0: reprise.journal.v1.WrongSend.Kind
 	(*Control)(nil),                   // 1: reprise.journal.v1.Control
@@ -3080,80 +3146,82 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(*GridHorizon)(nil),               // 14: reprise.journal.v1.GridHorizon
 	(*Share)(nil),                     // 15: reprise.journal.v1.Share
 	(*AgentStart)(nil),                // 16: reprise.journal.v1.AgentStart
-	(*RemovedAgents)(nil),             // 17: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),               // 18: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),                 // 19: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),                // 20: reprise.journal.v1.Divergence
-	(*WrongSend)(nil),                 // 21: reprise.journal.v1.WrongSend
-	(*Token)(nil),                     // 22: reprise.journal.v1.Token
-	(*Login)(nil),                     // 23: reprise.journal.v1.Login
-	(*LoginStep)(nil),                 // 24: reprise.journal.v1.LoginStep
-	(*Person)(nil),                    // 25: reprise.journal.v1.Person
-	(*Quota)(nil),                     // 26: reprise.journal.v1.Quota
-	(*Allotment)(nil),                 // 27: reprise.journal.v1.Allotment
-	(*Maintenance)(nil),               // 28: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),          // 29: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),              // 30: reprise.journal.v1.Loan.Outcome
-	nil,                               // 31: reprise.journal.v1.Amendment.TagsEntry
-	(*Heard)(nil),                     // 32: reprise.journal.v1.Heard
-	(*RunnerReport)(nil),              // 33: reprise.journal.v1.RunnerReport
-	(*reprisev1.Author)(nil),          // 34: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil),         // 35: reprise.v1.JobSpec
-	(*Plan)(nil),                      // 36: reprise.journal.v1.Plan
-	(*reprisev1.AmendJobRequest)(nil), // 37: reprise.v1.AmendJobRequest
-	(*reprisev1.Device)(nil),          // 38: reprise.v1.Device
-	(reprisev1.Reason)(0),             // 39: reprise.v1.Reason
-	(reprisev1.Domain)(0),             // 40: reprise.v1.Domain
+	(*Started)(nil),                   // 17: reprise.journal.v1.Started
+	(*RemovedAgents)(nil),             // 18: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),               // 19: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),                 // 20: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),                // 21: reprise.journal.v1.Divergence
+	(*WrongSend)(nil),                 // 22: reprise.journal.v1.WrongSend
+	(*Token)(nil),                     // 23: reprise.journal.v1.Token
+	(*Login)(nil),                     // 24: reprise.journal.v1.Login
+	(*LoginStep)(nil),                 // 25: reprise.journal.v1.LoginStep
+	(*Person)(nil),                    // 26: reprise.journal.v1.Person
+	(*Quota)(nil),                     // 27: reprise.journal.v1.Quota
+	(*Allotment)(nil),                 // 28: reprise.journal.v1.Allotment
+	(*Maintenance)(nil),               // 29: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),          // 30: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),              // 31: reprise.journal.v1.Loan.Outcome
+	nil,                               // 32: reprise.journal.v1.Amendment.TagsEntry
+	(*Heard)(nil),                     // 33: reprise.journal.v1.Heard
+	(*RunnerReport)(nil),              // 34: reprise.journal.v1.RunnerReport
+	(*reprisev1.Author)(nil),          // 35: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil),         // 36: reprise.v1.JobSpec
+	(*Plan)(nil),                      // 37: reprise.journal.v1.Plan
+	(*reprisev1.AmendJobRequest)(nil), // 38: reprise.v1.AmendJobRequest
+	(*reprisev1.Device)(nil),          // 39: reprise.v1.Device
+	(reprisev1.Reason)(0),             // 40: reprise.v1.Reason
+	(reprisev1.Domain)(0),             // 41: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
 	15, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
 	16, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	18, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	19, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	20, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	22, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	26, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	28, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	19, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	20, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	21, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	23, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	27, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	29, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
 	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	17, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	32, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	18, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	33, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
 	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	27, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
-	33, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
+	28, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
+	34, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
 	9,  // 17: reprise.journal.v1.Control.amendment:type_name -> reprise.journal.v1.Amendment
 	12, // 18: reprise.journal.v1.Control.horizon:type_name -> reprise.journal.v1.HorizonMove
 	13, // 19: reprise.journal.v1.Control.retention:type_name -> reprise.journal.v1.Retention
-	24, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
-	34, // 21: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	29, // 22: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	35, // 23: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	25, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
+	35, // 21: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	30, // 22: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	36, // 23: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
 	6,  // 24: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
 	8,  // 25: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	34, // 26: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	36, // 27: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
-	30, // 28: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	31, // 29: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	35, // 26: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	37, // 27: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
+	31, // 28: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	32, // 29: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
 	10, // 30: reprise.journal.v1.Amendment.cover:type_name -> reprise.journal.v1.Cover
-	37, // 31: reprise.journal.v1.Cover.change:type_name -> reprise.v1.AmendJobRequest
+	38, // 31: reprise.journal.v1.Cover.change:type_name -> reprise.v1.AmendJobRequest
 	10, // 32: reprise.journal.v1.Covers.covers:type_name -> reprise.journal.v1.Cover
 	12, // 33: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
-	38, // 34: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	39, // 35: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	21, // 36: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 37: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	23, // 38: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
-	22, // 39: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
-	25, // 40: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
-	40, // 41: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	39, // 42: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	39, // 34: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	17, // 35: reprise.journal.v1.AgentStart.predecessor:type_name -> reprise.journal.v1.Started
+	40, // 36: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	22, // 37: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 38: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	24, // 39: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	23, // 40: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	26, // 41: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	41, // 42: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	40, // 43: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -3203,7 +3271,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

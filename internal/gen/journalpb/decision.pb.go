@@ -2839,7 +2839,9 @@ type FaultNotice struct {
 	// Set if a quota may have paid. The cell hands it back, with the ids of the revoked reservations. Since semantics 3.
 	Lost *Lost `protobuf:"bytes,8,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Set if the job's group may have plans to end. The cell hands it back. Since semantics 5.
-	Abort         *Abort `protobuf:"bytes,9,opt,name=abort,proto3" json:"abort,omitempty"`
+	Abort *Abort `protobuf:"bytes,9,opt,name=abort,proto3" json:"abort,omitempty"`
+	// Set if an agent's restart shows that some commands never began. Since semantics 5.
+	Started       *Started `protobuf:"bytes,10,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2933,6 +2935,13 @@ func (x *FaultNotice) GetLost() *Lost {
 func (x *FaultNotice) GetAbort() *Abort {
 	if x != nil {
 		return x.Abort
+	}
+	return nil
+}
+
+func (x *FaultNotice) GetStarted() *Started {
+	if x != nil {
+		return x.Started
 	}
 	return nil
 }
@@ -3360,7 +3369,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05fault\x18\x03 \x01(\x04R\x05fault\x12\x1b\n" +
 	"\talso_down\x18\x04 \x03(\tR\balsoDown\x12\x12\n" +
 	"\x04paid\x18\x05 \x01(\bR\x04paid\x12#\n" +
-	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\"\xbf\x02\n" +
+	"\rhold_together\x18\x06 \x01(\bR\fholdTogether\"\xf6\x02\n" +
 	"\vFaultNotice\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.reprise.v1.ReasonR\x06reason\x12*\n" +
@@ -3370,7 +3379,9 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\twhole_job\x18\x06 \x01(\bR\bwholeJob\x12\x12\n" +
 	"\x04kept\x18\a \x03(\x04R\x04kept\x12,\n" +
 	"\x04lost\x18\b \x01(\v2\x18.reprise.journal.v1.LostR\x04lost\x12/\n" +
-	"\x05abort\x18\t \x01(\v2\x19.reprise.journal.v1.AbortR\x05abort\"\xc8\x01\n" +
+	"\x05abort\x18\t \x01(\v2\x19.reprise.journal.v1.AbortR\x05abort\x125\n" +
+	"\astarted\x18\n" +
+	" \x01(\v2\x1b.reprise.journal.v1.StartedR\astarted\"\xc8\x01\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3450,6 +3461,7 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Program)(nil),           // 41: reprise.journal.v1.Program
 	(*Loan)(nil),              // 42: reprise.journal.v1.Loan
 	(reprisev1.Action)(0),     // 43: reprise.v1.Action
+	(*Started)(nil),           // 44: reprise.journal.v1.Started
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -3503,13 +3515,14 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	43, // 48: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
 	6,  // 49: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
 	3,  // 50: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
-	32, // 51: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	32, // 52: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	44, // 51: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
+	32, // 52: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	32, // 53: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }

@@ -28,6 +28,8 @@ type agent struct {
 	commands map[windowName][]*meshpb.Output
 	// shotsGiven counts the slow shots of each command.
 	shotsGiven map[*meshpb.Output]int
+	// left is set while it is dead.
+	left *journalpb.Started
 }
 
 type windowName struct{ cell, id uint64 }
@@ -41,11 +43,32 @@ func (j *Journal) StartAgent(provider string, domain reprisev1.Domain, devices i
 		j.agents = append(j.agents, a)
 	}
 	a.source, a.seqs = model.SourceOf(a.node, j.random.Uint32()), map[model.LaneID]uint64{}
-	a.start = &journalpb.AgentStart{Provider: provider}
+	a.start = &journalpb.AgentStart{Provider: provider, Predecessor: a.left}
+	if a.left != nil {
+		a.left, a.windows = nil, nil
+	}
 	for i := range devices {
 		a.start.Devices = append(a.start.Devices, &reprisev1.Device{Name: fmt.Sprintf("%s/%d", provider, i), Domain: domain})
 	}
 	a.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: a.start}})
+}
+
+// KillAgent ends a provider's results until its agent is started again, which then reports the trace that this returns.
+func (j *Journal) KillAgent(provider string) *journalpb.Started {
+	a := j.agentOf(provider)
+	a.left = &journalpb.Started{Incarnation: a.source}
+	return a.left
+}
+
+// SentIn returns the epochs of the commands that wait at a provider's agent, in order.
+func (j *Journal) SentIn(provider string) (epochs []model.Epoch) {
+	for _, commands := range j.agentOf(provider).commands {
+		for _, out := range commands {
+			epochs = append(epochs, model.Epoch(out.Epoch))
+		}
+	}
+	slices.Sort(epochs)
+	return epochs
 }
 
 // Fail takes devices of one provider down in the next epoch, as one fault.
@@ -112,6 +135,9 @@ func (a *agent) command(out *meshpb.Output) {
 }
 
 func (a *agent) produce() {
+	if a.left != nil {
+		return
+	}
 	j := a.journal
 	now := int64(j.Now())
 	begun := sort.Search(len(a.windows), func(i int) bool { return a.windows[i].Start > now })

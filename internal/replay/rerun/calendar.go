@@ -163,6 +163,9 @@ func (p *part) deviceFor(w *window, taken []string) (device, bool) {
 
 // applies reports whether a recorded decision is for the rerun too, and cuts it down to what is.
 func (p *part) applies(d *journalpb.Decision) bool {
+	if started := d.GetFault().GetStarted(); started != nil {
+		started.ThroughEpoch = uint64(p.startedThrough(model.SourceNode(started.Incarnation)))
+	}
 	if fault := d.GetFault(); fault != nil && len(fault.Revoked) > 0 {
 		foreign := func(id uint64) bool { return !p.twin(id) }
 		fault.Revoked, fault.Kept = slices.DeleteFunc(fault.Revoked, foreign), slices.DeleteFunc(fault.Kept, foreign)
@@ -191,6 +194,17 @@ func (p *part) applies(d *journalpb.Decision) bool {
 	return true
 }
 
+// startedThrough returns the latest of the rerun's own epochs with an open command that an agent may have begun in the job.
+func (p *part) startedThrough(agent model.NodeID) (through model.Epoch) {
+	for _, m := range p.open {
+		unbegun := m.recorded.failure == reprisev1.Reason_REASON_RESERVATION_REVOKED || m.recorded.failure == reprisev1.Reason_REASON_WINDOW_ENDED
+		if w := p.windows[m.asked.reservation]; !unbegun && w != nil && model.NodeID(w.granted.GetAgent()) == agent {
+			through = max(through, m.sentIn)
+		}
+	}
+	return through
+}
+
 func (p *part) release(set *journalpb.ReservationSet) {
 	for _, id := range set.Ids {
 		if delete(p.awaited, id); p.windows[id] != nil && p.holders[p.windows[id].standsFor] == p.windows[id] {
@@ -210,6 +224,12 @@ func (p *part) cutShort(w *window, c *command) bool {
 	}
 	notice := proto.CloneOf(recorded)
 	notice.Revoked, notice.Kept = []uint64{w.book.Id}, nil
+	// The rerun may have sent the command in another epoch.
+	if c.failure == reprisev1.Reason_REASON_OUTCOME_UNKNOWN {
+		notice.Started = nil
+	} else if notice.Started != nil {
+		notice.Started.ThroughEpoch = 0
+	}
 	p.decisions = append(p.decisions, &journalpb.Decision{Kind: &journalpb.Decision_Fault{Fault: notice}})
 	return true
 }

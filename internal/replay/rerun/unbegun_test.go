@@ -1,0 +1,53 @@
+package rerun_test
+
+import (
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+)
+
+func TestOnlyCommandsThatADeadAgentMayHaveBegunAreUnknown(t *testing.T) {
+	const source = `
+def sample():
+    w = book("p/0", 60.0)
+    for _ in range(2):
+        sleep(0.1)
+        run(w, "x", wait = False, once = True)
+    return [recv(kind = "result").error for _ in range(2)]
+
+def main(args):
+    spawn(sample, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	for name, c := range map[string]struct {
+		begun    int
+		stranger uint64
+		rules    uint32
+		want     string
+	}{
+		"none":            {0, 0, 5, `["revoked","revoked"]`},
+		"the first":       {1, 0, 5, `["outcome_unknown","revoked"]`},
+		"both":            {2, 0, 5, `["outcome_unknown","outcome_unknown"]`},
+		"another's trace": {0, 1, 5, `["outcome_unknown","outcome_unknown"]`},
+		"earlier rules":   {0, 0, 4, `["outcome_unknown","outcome_unknown"]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 1, rules.All()[c.rules-1])
+			trace := l.KillAgent("p")
+			id := l.submit(source, nil)
+			l.Run(50)
+			sent := l.SentIn("p")
+			trace.ThroughEpoch = uint64([]model.Epoch{sent[0] - 1, sent[0], sent[1]}[c.begun])
+			trace.Incarnation += c.stranger
+			l.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
+			job := l.wait(id)
+			if got := job.Result.GetJson(); got != c.want {
+				t.Fatalf("got %s (%s), want %s", got, job.Error, c.want)
+			}
+			l.wantSame(job, source)
+			l.wantSame(job, l.changed(source, "sleep(0.1)", "sleep(0.02)"))
+		})
+	}
+}

@@ -17,5 +17,5 @@
 - **Cost.** A script that does not catch the error fails if its agent is killed under it: the tutorial's did in 10 of 16 trials. Each orderly stop of an agent logs a `provider_outage`.
 - **Limit.** A command that was cut off is still tried again. That includes one on equipment which obeys the request to stop, so such a device counts two starts.
   Letting it run on would make every successor wait for the window's end, or share the device with it.
-- **Not built.** An agent that noted each command's start on disk could tell those that never began, such as one sent in the 5 s before its death is noticed. But a folder that was copied just before a start and put back says the same, so the command would run twice. The note must be in the journal, and the agent must hear that it came before any revocation. That adds a commit and an epoch to each command, and a crash between the note and the start would still be unknown. `test_a_command_that_is_sent_to_a_dead_agent_runs_at_its_successor` is expected to fail.
+- **Commands that never began** are [told apart](a-command-that-never-began-was-unknown.md).
 - **Tests.** `test_script_outages.py`, `test_script_crashes.py`, and `provider/outage_test.go`.

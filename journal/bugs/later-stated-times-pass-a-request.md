@@ -4,8 +4,10 @@
 
 **Found by.** An independent tester (a model).
 
-**Cause.** By reading, [only a request that has waited an hour](a-long-request-starved.md) stops the stated times of a booker with less use.
+**Cause.** [Only a request that has waited an hour](a-long-request-starved.md) stops the stated times of a booker with less use.
 
-**Fix.** None yet.
+**Fix.** From semantics 5, a stated time counts against its booker as long as the request that it would pass, up to an hour.
 
-**Test.** `TestTinyStatedWindowsPassNoRequestThatCameFirst`, marked as expected to fail.
+**Test.** `TestTinyStatedWindowsPassNoRequestThatCameFirst`.
+
+**Limit.** In its first hour, a request can still be passed if its researcher has used an hour more than the booker. Counting more would let a heavy user's request for a week close that week. `TestTinyStatedWindowsPassNoHeavyUsersRequestForADay` is expected to fail.

@@ -14,5 +14,5 @@ The successor journals the number with its start, and cells fail later commands 
 
 **Tests.** `test_a_command_that_is_sent_to_a_dead_agent_runs_at_its_successor`, `test_a_command_that_its_dead_agent_had_begun_is_not_sent_again`, `TestOnlyCommandsThatADeadAgentMayHaveBegunAreUnknown`, and `trace_test.go` in `agent` and `node`.
 
-**Cost and limit.** One write of 16 bytes in each epoch with a command, and a crash leaves that file behind. The outcome stays unknown after a reboot, on another machine or in a new container, without `/dev/shm`, or if the agent is back only after a minute or after the window's end.
+**Cost and limit.** One write of 16 bytes in each epoch with a command, and a crash leaves that file behind. The outcome stays unknown after a reboot, on another machine or in a new container, without `/dev/shm`, if the agent is back only after a minute, or if the window ends before its death is noticed.
 So it does for a command that was sent no later than the epoch of one that began, on any of the agent's devices.

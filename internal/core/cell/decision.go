@@ -40,6 +40,8 @@ func (c *Cell) decide(in *model.Input) {
 			c.agents.add(model.NodeID(d.Agent))
 		case *journalpb.Decision_Succession:
 			c.succeed(d.Succession)
+		case *journalpb.Decision_Started:
+			c.stopAwaiting(d.Started)
 		case *journalpb.Decision_Missed:
 			c.missed(d.Missed)
 		case *journalpb.Decision_Settle:

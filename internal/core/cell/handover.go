@@ -68,16 +68,13 @@ func (c *Cell) failAtRestart(r *reservation, started *journalpb.Started) {
 	c.failCommands(r, reprisev1.Reason_REASON_RESERVATION_REVOKED)
 }
 
-// stopAwaiting ends the commands that have outlasted their windows, if their agent has died without beginning any.
+// stopAwaiting ends the commands of revoked windows, if their agent has died without beginning any.
+// A window that has run its time may have been the successor's, since a decision can be deferred.
 func (c *Cell) stopAwaiting(started *journalpb.Started) {
 	c.spend(int64(c.reservations.len()) * fuelVisit)
 	for _, r := range slices.Collect(c.reservations.all) {
-		switch {
-		case r.mayHaveBegun(started) > 0:
-		case r.state == revoked:
+		if r.state == revoked && r.mayHaveBegun(started) == 0 {
 			c.failCommands(r, reprisev1.Reason_REASON_RESERVATION_REVOKED)
-		case r.state == over:
-			c.failCommands(r, reprisev1.Reason_REASON_WINDOW_ENDED)
 		}
 	}
 }

@@ -204,6 +204,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		g.revokeAtRestart(in, a, start, losses)
 	}
 	if a.incarnation != in.source {
+		g.tellSilenced(a, a.lastWord(in.source, start))
 		g.renewTenure(a)
 	}
 	a.incarnation, a.appliedSeq, a.provider = in.source, in.seq, start.Provider
@@ -284,9 +285,7 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart,
 	if len(lost)+len(passed) > 0 {
 		f := g.newFault(in.ordinal, reprisev1.Reason_REASON_AGENT_RESTART, "")
 		f.info.Devices = names
-		if !a.gone() && a.incarnation != in.source && a.incarnation == start.Predecessor.GetIncarnation() {
-			f.started = &journalpb.Started{Incarnation: a.incarnation, ThroughEpoch: start.Predecessor.ThroughEpoch}
-		}
+		f.started = a.lastWord(in.source, start)
 		g.revoke(f, lost, g.now())
 		f.started = nil
 		g.addLosers(in.ordinal, passed)

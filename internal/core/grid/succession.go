@@ -42,6 +42,38 @@ func (g *Grid) succeed(a *agent, provider string) (succeeds bool) {
 	return succeeds
 }
 
+// lastWord returns what a start says of the commands of the incarnation that it replaces, or nil. Another's trace proves nothing.
+func (a *agent) lastWord(successor uint64, start *journalpb.AgentStart) *journalpb.Started {
+	if a.gone() || a.incarnation == successor || a.incarnation != start.Predecessor.GetIncarnation() {
+		return nil
+	}
+	return &journalpb.Started{Incarnation: a.incarnation, ThroughEpoch: start.Predecessor.ThroughEpoch}
+}
+
+// tellSilenced passes that to the jobs which have lost windows to the agent's silence, since they may still await those windows' commands.
+func (g *Grid) tellSilenced(a *agent, started *journalpb.Started) {
+	if started == nil {
+		return
+	}
+	var faults btree.Set[uint64]
+	for _, d := range a.devices {
+		for _, id := range d.down {
+			faults.Insert(id)
+		}
+	}
+	for _, id := range faults.Keys() {
+		f, known := g.faults.Get(id)
+		if !known || f.info.Reason != reprisev1.Reason_REASON_AGENT_SILENT {
+			continue
+		}
+		for _, affected := range f.info.Affected {
+			if j := g.job(model.JobID(affected.Job)); affected.Revoked > 0 && j != nil && j.live() {
+				g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Started{Started: started}}, j.parts...)
+			}
+		}
+	}
+}
+
 // tellSuccession names an agent to every part that holds a window on its devices, or shares one.
 // The results of those windows then wait for this epoch, before which their lanes would refuse them.
 func (g *Grid) tellSuccession(a *agent) {

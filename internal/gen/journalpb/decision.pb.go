@@ -1702,6 +1702,7 @@ type Decision struct {
 	//	*Decision_Slow
 	//	*Decision_Back
 	//	*Decision_Postponed
+	//	*Decision_Started
 	Kind isDecision_Kind `protobuf_oneof:"kind"`
 	// Who asked for a stop or a finish, if a client did. Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
@@ -1935,6 +1936,15 @@ func (x *Decision) GetPostponed() uint64 {
 	return 0
 }
 
+func (x *Decision) GetStarted() *Started {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Started); ok {
+			return x.Started
+		}
+	}
+	return nil
+}
+
 func (x *Decision) GetAuthor() *reprisev1.Author {
 	if x != nil {
 		return x.Author
@@ -2043,6 +2053,11 @@ type Decision_Postponed struct {
 	Postponed uint64 `protobuf:"varint,41,opt,name=postponed,proto3,oneof"`
 }
 
+type Decision_Started struct {
+	// An agent whose silence revoked a window of the job has restarted, and says which commands never began. Since semantics 5.
+	Started *Started `protobuf:"bytes,47,opt,name=started,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -2084,6 +2099,8 @@ func (*Decision_Slow) isDecision_Kind() {}
 func (*Decision_Back) isDecision_Kind() {}
 
 func (*Decision_Postponed) isDecision_Kind() {}
+
+func (*Decision_Started) isDecision_Kind() {}
 
 // The windows on a provider's devices have passed to another agent.
 type Succession struct {
@@ -3283,7 +3300,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
 	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x83\a\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xbc\a\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -3308,7 +3325,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06settle\x18\x12 \x01(\x03H\x00R\x06settle\x12.\n" +
 	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slow\x12\x14\n" +
 	"\x04back\x18( \x01(\tH\x00R\x04back\x12\x1e\n" +
-	"\tpostponed\x18) \x01(\x04H\x00R\tpostponed\x12*\n" +
+	"\tpostponed\x18) \x01(\x04H\x00R\tpostponed\x127\n" +
+	"\astarted\x18/ \x01(\v2\x1b.reprise.journal.v1.StartedH\x00R\astarted\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
@@ -3456,12 +3474,12 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(reprisev1.Reason)(0),     // 36: reprise.v1.Reason
 	(reprisev1.JobState)(0),   // 37: reprise.v1.JobState
 	(*reprisev1.Payload)(nil), // 38: reprise.v1.Payload
-	(*reprisev1.Author)(nil),  // 39: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 40: reprise.v1.JobSpec
-	(*Program)(nil),           // 41: reprise.journal.v1.Program
-	(*Loan)(nil),              // 42: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 43: reprise.v1.Action
-	(*Started)(nil),           // 44: reprise.journal.v1.Started
+	(*Started)(nil),           // 39: reprise.journal.v1.Started
+	(*reprisev1.Author)(nil),  // 40: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 41: reprise.v1.JobSpec
+	(*Program)(nil),           // 42: reprise.journal.v1.Program
+	(*Loan)(nil),              // 43: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 44: reprise.v1.Action
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -3502,27 +3520,28 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	28, // 35: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
 	21, // 36: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
 	22, // 37: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	39, // 38: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	40, // 39: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	41, // 40: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	25, // 41: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	24, // 42: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	42, // 43: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	39, // 44: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	34, // 45: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	36, // 46: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	36, // 47: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	43, // 48: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	6,  // 49: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	3,  // 50: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
-	44, // 51: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
-	32, // 52: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	32, // 53: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	39, // 38: reprise.journal.v1.Decision.started:type_name -> reprise.journal.v1.Started
+	40, // 39: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	41, // 40: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	42, // 41: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	25, // 42: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	24, // 43: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	43, // 44: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	40, // 45: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	34, // 46: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	36, // 47: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	36, // 48: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	44, // 49: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	6,  // 50: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	3,  // 51: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
+	39, // 52: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
+	32, // 53: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	32, // 54: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3578,6 +3597,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Slow)(nil),
 		(*Decision_Back)(nil),
 		(*Decision_Postponed)(nil),
+		(*Decision_Started)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

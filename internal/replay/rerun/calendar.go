@@ -163,7 +163,7 @@ func (p *part) deviceFor(w *window, taken []string) (device, bool) {
 
 // applies reports whether a recorded decision is for the rerun too, and cuts it down to what is.
 func (p *part) applies(d *journalpb.Decision) bool {
-	if started := d.GetFault().GetStarted(); started != nil {
+	if started := cmp.Or(d.GetStarted(), d.GetFault().GetStarted()); started != nil {
 		started.ThroughEpoch = uint64(p.startedThrough(model.SourceNode(started.Incarnation)))
 	}
 	if fault := d.GetFault(); fault != nil && len(fault.Revoked) > 0 {
@@ -197,7 +197,7 @@ func (p *part) applies(d *journalpb.Decision) bool {
 // startedThrough returns the latest of the rerun's own epochs with an open command that an agent may have begun in the job.
 func (p *part) startedThrough(agent model.NodeID) (through model.Epoch) {
 	for _, m := range p.open {
-		unbegun := m.recorded.failure == reprisev1.Reason_REASON_RESERVATION_REVOKED || m.recorded.failure == reprisev1.Reason_REASON_WINDOW_ENDED
+		unbegun := m.recorded.failure == reprisev1.Reason_REASON_RESERVATION_REVOKED
 		if w := p.windows[m.asked.reservation]; !unbegun && w != nil && model.NodeID(w.granted.GetAgent()) == agent {
 			through = max(through, m.sentIn)
 		}

@@ -193,7 +193,7 @@ func (g *generator) addOperatorInputs(inputs []model.Input, sealed uint64) []mod
 			Device: pick(r, providerName(provider), r.device(provider)), RequestId: pick(r, "a", "b"), End: int64(pick(r, 0, g.now+400*ms*g.stretch)),
 		}}
 	case n < 35:
-		return append(inputs, agentStart(agentSource(provider+1, g.incarnations[provider]), providerName(provider), 1+r.IntN(devicesEach)))
+		return append(inputs, agentRestart(agentSource(provider+1, g.incarnations[provider]), providerName(provider), 1+r.IntN(devicesEach)))
 	default:
 		return inputs
 	}
@@ -244,7 +244,7 @@ func (g *generator) input() model.Input {
 		return devicesUp(agent, g.device(provider), g.device(provider))
 	case n < 8:
 		g.incarnations[provider]++
-		return agentStart(agentSource(provider+1, g.incarnations[provider]), providerName(provider), devicesEach-g.IntN(5)/4)
+		return agentRestart(agentSource(provider+1, g.incarnations[provider]), providerName(provider), devicesEach-g.IntN(5)/4)
 	case n < 18:
 		spec := &reprisev1.JobSpec{
 			Parts: pick[uint32](g, 1, 1, 2), OnFault: reprisev1.OnFault(g.IntN(3)), Group: pick(g, "", "g"), Replaces: g.recentJob(),

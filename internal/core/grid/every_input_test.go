@@ -284,7 +284,7 @@ func (m *mixer) trouble() model.Input {
 	case n < 2:
 		c.Kind = &journalpb.Control_RemovedAgents{RemovedAgents: &journalpb.RemovedAgents{Nodes: []uint32{uint32(model.NodeOf(model.Agent, 2))}}}
 	case n < 5:
-		return agentStart(agentSource(pick(g, 2, 3), m.incarnations[1]), providerName(1), devicesEach)
+		return agentRestart(agentSource(pick(g, 2, 3), m.incarnations[1]), providerName(1), devicesEach)
 	case n < 8:
 		return control(model.SourceOf(model.NodeOf(model.Worker, 1), 1), &journalpb.Control{Kind: &journalpb.Control_Shed{Shed: &journalpb.Shed{Job: uint64(cell.Job())}}})
 	case n < 12:

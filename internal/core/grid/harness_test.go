@@ -117,8 +117,16 @@ func agentStart(source uint64, provider string, devices int) model.Input {
 	return agentOffers(source, provider, deviceNames(provider, devices))
 }
 
+// agentRestart is for an incarnation that has found the trace of the one before.
+func agentRestart(source uint64, provider string, devices int) model.Input {
+	return agentSays(source, &journalpb.AgentStart{Provider: provider, Predecessor: &journalpb.Started{Incarnation: source - 1}}, deviceNames(provider, devices))
+}
+
 func agentOffers(source uint64, provider string, devices []string) model.Input {
-	start := &journalpb.AgentStart{Provider: provider}
+	return agentSays(source, &journalpb.AgentStart{Provider: provider}, devices)
+}
+
+func agentSays(source uint64, start *journalpb.AgentStart, devices []string) model.Input {
 	for _, name := range devices {
 		start.Devices = append(start.Devices, &reprisev1.Device{Name: name, Domain: reprisev1.Domain_DOMAIN_QUANTUM})
 	}

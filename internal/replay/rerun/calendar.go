@@ -25,6 +25,7 @@ type window struct {
 	// twin says that the job made the same request, so the tape answers it.
 	twin       bool
 	lengthened bool
+	released   bool
 	// standsFor is the recorded window whose device it has, or 0.
 	standsFor uint64
 	// settings are the device's, as the cell last heard them.
@@ -207,6 +208,9 @@ func (p *part) startedThrough(agent model.NodeID) (through model.Epoch) {
 
 func (p *part) release(set *journalpb.ReservationSet) {
 	for _, id := range set.Ids {
+		if w := p.windows[id]; w != nil {
+			w.released = true
+		}
 		if delete(p.awaited, id); p.windows[id] != nil && p.holders[p.windows[id].standsFor] == p.windows[id] {
 			p.holders[p.windows[id].standsFor] = nil
 		}
@@ -267,8 +271,8 @@ func (p *part) wants(item *model.Item) bool {
 	case item.Flags&model.FlagClosed == 0:
 		return true
 	}
-	// A window that the job gave back closed early, which says nothing of the rerun's.
-	return !p.recorded.windows[id].released && !p.windows[id].lengthened && !p.anyLeftIn(id)
+	// A window that the job gave back closed early, which says nothing of one that the rerun still holds.
+	return (!p.recorded.windows[id].released || p.windows[id].released) && !p.windows[id].lengthened && !p.anyLeftIn(id)
 }
 
 // starved reports whether a window's free-running results were recorded for only a part of its time.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
@@ -215,4 +216,28 @@ def main(args):
 	l := newLab(t, 1, rules.Latest())
 	l.SlowShots = 20
 	l.wantSame(l.wait(l.submit(source, nil)), l.changed(source, `"abc", "def"`, `"abcdef"`))
+}
+
+func TestAWindowThatWasGivenBackIsForgottenAsInTheJob(t *testing.T) {
+	const source = `
+def sample():
+    w = book("p/0", 5.0)
+    sleep(0.1)
+    release(w)
+    sleep(0.5)
+    return [refresh(w).device]
+
+def main(args):
+    spawn(sample, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	id := l.submit(source, nil)
+	l.Run(30)
+	closed := (&model.Item{Flags: model.FlagClosed, Reservation: 1}).Append(nil)
+	l.Offer(model.Input{Kind: model.KindResults, Cell: model.CellOf(id, 0, 2), Source: model.SourceOf(model.NodeOf(model.Agent, 1), 1), Seq: 1, Body: closed})
+	job := l.wait(id)
+	if l.wantSame(job, source); job.Result.GetJson() != "[null]" {
+		t.Errorf("the job returned %s", job.Result.GetJson())
+	}
 }

@@ -113,7 +113,9 @@ func TestTinyStatedWindowsThatAreHeldAlreadyDelayNoTurnForWeeks(t *testing.T) {
 }
 
 // Ada has used more than the hog's windows come to.
-func TestTinyStatedWindowsPassNoRequestThatCameFirst(t *testing.T) { bookTinyWindowsLater(t, 60*second) }
+func TestTinyStatedWindowsPassNoRequestThatCameFirst(t *testing.T) {
+	bookTinyWindowsLater(t, 60*second)
+}
 
 func TestTinyStatedWindowsPassNoHeavyUsersRequestForADay(t *testing.T) {
 	knownbug.Fails(t, "still waits")

@@ -76,8 +76,15 @@ func (c *Command) LongestShot() float64 { return c.task.LongestShot(c.together) 
 // It waits while the journal is behind, and returns an error once the command is to stop. It is not safe for concurrent use.
 // A shot that no program could read, such as one with a whole number from 2⁶³, fails the command.
 func (c *Command) Shot(values map[string]any) error {
+	if c.device.Streams { // Others' shots were not taken just now.
+		c.renewSettings()
+	}
+	return cmp.Or(c.report(values), c.task.Work().Err())
+}
+
+// renewSettings gives the device's latest to what the command reports from here on.
+func (c *Command) renewSettings() {
 	switch latest := c.device.status.Load().settings; {
-	case !c.device.Streams: // Its shots were not taken just now.
 	case c.row != nil:
 		if !bytes.Equal(latest, c.settings) {
 			c.row.NoteSettings(latest)
@@ -86,7 +93,6 @@ func (c *Command) Shot(values map[string]any) error {
 	case c.Stream:
 		c.task.SetSettings(latest)
 	}
-	return cmp.Or(c.report(values), c.task.Work().Err())
 }
 
 func (c *Command) report(values map[string]any) error {
@@ -220,6 +226,10 @@ func (dev *device) carryOut(c *Command) ([]byte, error) {
 	value, err := dev.Run(t.Work(), c)
 	if err = cmp.Or(c.lostShot, err); err != nil {
 		return nil, err
+	}
+	// Any of its shots may have been taken just now. An outcome that comes alone has room only for the first settings.
+	if shotByShot := dev.Streams && c.streamed > 0; !shotByShot && (c.row != nil || c.streamed > 0) {
+		c.renewSettings()
 	}
 	return encode(value)
 }

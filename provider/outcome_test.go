@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // heard collects settings and answers, in order.
@@ -79,4 +80,29 @@ func TestEachStreamedShotHasTheLatestSettings(t *testing.T) {
 			return 2.0, errors.Join(first, c.Shot(nil))
 		},
 	}, "0.0", `{"shot":0,"x":1.0}`, "1.0", `{"shot":1}`, "2.0")
+}
+
+// recalibrated changes its settings while it runs a command, and gives all shots at the end.
+func recalibrated(shots int) Device {
+	var bias atomic.Int64
+	return Device{
+		Check: func(context.Context) (Status, error) { return Status{Settings: float64(bias.Load())}, nil },
+		Run: func(_ context.Context, c *Command) (_ any, err error) {
+			bias.Store(1)
+			time.Sleep(2 * checkInterval)
+			for range shots {
+				err = errors.Join(err, c.Shot(nil))
+			}
+			return 2.0, err
+		},
+	}
+}
+
+func TestShotsThatComeTogetherAreFollowedByTheSettingsThatCameMeanwhile(t *testing.T) {
+	expect(t, recalibrated(2), "0.0", `{"shot":0}`, `{"shot":1}`, "1.0", "2.0")
+}
+
+func TestAnOutcomeWithoutShotsHasTheSettingsThatCameMeanwhile(t *testing.T) {
+	knownbug.Fails(t, `got \["0.0" "2.0"\]`)
+	expect(t, recalibrated(0), "0.0", "1.0", "2.0")
 }

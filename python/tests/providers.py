@@ -147,6 +147,26 @@ class Ones(provider.Device):
     check = Scripted.check
 
 
+class Heralded(provider.Device):
+    """Keeps one attempt in "every". It gives each shot its attempt's number, if its name says so."""
+
+    attempts = 0
+
+    def run(self, command):
+        kept = 0
+        for n in range(command.shots):
+            if n % 20 == 0:
+                time.sleep(0.018)
+                command.check()
+            self.attempts += 1
+            if self.attempts % command.inputs["every"] == 0:
+                command.shot(bits="1", **({"shot": n} if self.name == "numbered" else {}))
+                kept += 1
+        return {"counts": {"1": kept}}
+
+    check = Scripted.check
+
+
 class Forwarder(provider.Device):
     """Stands for equipment that takes only text, with plain numbers as angles."""
 
@@ -287,6 +307,7 @@ elif kind == "tally":
 elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half", "choosy")]
     others = [Scripted("scripted", 1, "analog"), Speller("speller", 10), Forwarder("forwarder", 1)]
+    others += [Heralded(name, 1, streams=name != "heralded") for name in ("heralded", "numbered", "unnumbered")]
     provider.serve(others + ones, node, cluster)
 else:
     provider.serve(backends(), node, cluster)

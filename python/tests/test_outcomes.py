@@ -231,6 +231,26 @@ def test_shots_that_a_device_leaves_out_are_not_replaced(run, backend):
         Sampler(backend("choosy")).run([ONE], shots=10).result(60)
 
 
+def heralded(every, packed=False):
+    return reprise.Command("input float every;" + MEASURE, {"every": every}, packed=packed)
+
+
+@pytest.mark.parametrize("packed", [False, True])
+def test_a_piece_in_which_no_shot_was_kept_spoils_no_other(run, packed):
+    outcome = run("heralded", heralded(400, packed), MANY, stream=not packed)
+    # The device's count runs on through each piece that is lost, which can shift a shot in or out.
+    assert outcome.error is None and 4 <= len((outcome.rows or [outcome])[0].shots) <= 16
+
+
+@pytest.mark.parametrize("device", ["numbered", "unnumbered"])
+def test_shots_that_a_device_leaves_out_are_not_replaced_in_the_next_turn(run, device):
+    outcome = run(device, heralded(4), MANY, stream=True)
+    if device == "unnumbered" and outcome.error:
+        assert "nothing says how many" in outcome.error
+    else:
+        assert outcome.error is None and abs(len(outcome.shots) - MANY // 4) < 50
+
+
 def test_an_analog_outcome_without_its_shots_fails(run):
     assert run("scripted", {"once": {"phases": [0.5], "samples": []}}, 1, stream=True).error == "mailbox_full"
 

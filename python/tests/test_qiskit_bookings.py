@@ -55,6 +55,27 @@ def test_a_booking_is_joined_only_if_its_device_meets_the_needs(client):
         assert reprise.cirq.Sampler(client=client, needs=needs).run(measured).outcome.device.startswith("alpha/")
 
 
+@pytest.mark.parametrize(
+    ("options", "joins"),
+    [
+        ({}, True),
+        ({"readable_by": ["bob"], "on_fault": "retry", "retry_unknown": True, "name": "mine"}, True),
+        ({"readable_by": ["carol"]}, False),
+        ({"readable_by": []}, False),
+        ({"shared_with": ["bob"]}, False),
+        ({"retry_unknown": False}, False),
+        ({"on_fault": "abort"}, False),
+    ],
+)
+def test_a_booking_is_joined_only_if_it_has_the_runs_own_options(client, options, joins):
+    with client.book(DEVICE, 600, readable_by=["bob"], retry_unknown=True) as booking:
+        booking.run("bit c; c = measure $0;", shots=1, timeout=30)
+        job = get_backend(client=client, **options).run(one())
+        assert (job.result(30).success, job.batch.session.id == booking.id) == (True, joins)
+        result = reprise.cirq.Sampler(client=client, **options).run(cirq.Circuit(cirq.measure(cirq.LineQubit(0))))
+        assert (result.outcome.device == DEVICE) == joins
+
+
 def test_a_run_takes_the_one_of_several_booked_devices_that_meets_its_needs(client):
     with client.book_together(["quantum"] * 3, 600) as sessions:
         providers = {each.hold().device.partition("/")[0] for each in sessions}

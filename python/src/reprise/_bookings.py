@@ -2,11 +2,13 @@
 
 import json
 import threading
+from collections.abc import Mapping
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from ._fork import PerProcess
+from ._submitting import ids_of
 from ._wire import Json, Seconds, in_utc, seconds_of
 from .errors import DeviceError, JobEnded
 from .session import Session, Window
@@ -36,7 +38,9 @@ class OwnBookings(PerProcess):
     def _enter_process(self) -> None:
         self._lock = threading.Lock()
 
-    def in_the_way(self, device: str, suited: list[str], seconds: Seconds, project: str | None) -> Session | None:
+    def in_the_way(
+        self, device: str, suited: list[str], seconds: Seconds, options: Mapping[str, Any]
+    ) -> Session | None:
         """Returns a booking that is open on a ``suited`` device, or that a window of ``seconds`` would wait for."""
         self._user = self._user or self._client._transport.call("WhoAmI", {})["user"]
         jobs = list(self._client._pages("ListJobs", "jobs", {"owner": self._user, "liveOnly": True}))
@@ -45,8 +49,7 @@ class OwnBookings(PerProcess):
             self._sessions = {place: session for place, session in self._sessions.items() if place[0] in live}
         for job in reversed(jobs):
             spec = job.get("spec", {})
-            if _MARK in spec.get("argsJson", "") and project in (None, spec.get("project")):
-                args = json.loads(spec["argsJson"])
+            if _MARK in spec.get("argsJson", "") and _has_options(spec, args := json.loads(spec["argsJson"]), options):
                 key = self._key(int(job["id"]), args, device, suited, seconds)
                 if key is not None and takes_commands(session := self._session(int(job["id"]), args, key)):
                     return session
@@ -80,6 +83,26 @@ class OwnBookings(PerProcess):
             if not known or known._channel.recovery != self._client._transport.recovery:
                 self._sessions[job, key] = Session(self._client._transport, self._client.job(job), args, key)
             return self._sessions[job, key]
+
+
+def _has_options(spec: Json, args: Json, options: Mapping[str, Any]) -> bool:
+    """A run in a booking is part of that job, so the job must have what the run states."""
+    readers = {"shared_with": "sharedWith", "readable_by": "readableBy"}
+    if readers.keys() & options.keys() and any(
+        set(options.get(name) or ()) != set(spec.get(field, ())) for name, field in readers.items()
+    ):
+        return False
+    awaited = spec.get("after", ()) if options.get("after_any") or not spec.get("afterAny") else ()
+    if not set(ids_of(options.get("after") or ())) <= set(map(int, awaited)):
+        return False
+    booked = {
+        "project": spec.get("project"),
+        "group": spec.get("group", ""),
+        "on_fault": spec.get("onFault", "retry").removeprefix("ON_FAULT_").lower(),
+        "no_freed_time": spec.get("noFreedTime", False),
+        "retry_unknown": args.get("retry_unknown", False),
+    }
+    return all(options.get(name) in (None, value) for name, value in booked.items())
 
 
 def is_in_the_way(window: Reservation | Window, args: Json, device: str, seconds: Seconds, now: datetime) -> bool:

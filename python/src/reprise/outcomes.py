@@ -190,10 +190,11 @@ def provenance(outcomes: Sequence[Outcome]) -> Json:
 
 
 def _row_value(parts: list[Json]) -> Json:
-    """Joins the pieces of a row. It has shots or counts only if every piece has."""
+    """Joins the pieces of a row. It has shots or counts only if every piece has, but for those that kept no shot."""
     value: Json = {}
-    if all("packed" in part and part["registers"] == parts[0]["registers"] for part in parts):
-        value = {"registers": parts[0]["registers"], "packed": "".join(part["packed"] for part in parts)}
+    kept = [part for part in parts if "packed" in part or any(part.get("counts", {}).values())]
+    if kept and all("packed" in part and part["registers"] == kept[0]["registers"] for part in kept):
+        value = {"registers": kept[0]["registers"], "packed": "".join(part["packed"] for part in kept)}
     elif all("counts" in part for part in parts):
         counted = [{"counts": part["counts"]} for part in parts]
         value = counted[0] if len(parts) == 1 else _whole(None, counted, [])

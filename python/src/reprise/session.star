@@ -31,6 +31,7 @@ PART_BYTES = 1000000
 STREAMED_IN_FLIGHT = 65536
 MAX_ERROR_BYTES = 10000
 TOO_LARGE = "limit: the result is too large; take fewer shots"
+UNCOUNTED = "limit: the device leaves out shots, and nothing says how many it had tried when it was cut off; take fewer shots, or a longer window"
 TOO_HEAVY = "limit: a shot or the outcome is too large for the session; give it more memory_mib"
 
 # A reply may be nested 200 deep, and has three levels around a value.
@@ -74,9 +75,9 @@ def no_progress():
     """Of the shots that are "done", the outcomes of pieces have "covered" some, each with the same "sums".
 
     They came "singly" or not, and are "bare" if one of them had no bits. The device has "left_out" others. So many "parts" have been sent.
-    The first "cuts" are the errors of pieces that gave shots and no outcome.
+    The first "cuts" are the errors of pieces that gave shots and no outcome. The device gave its latest shot that "number".
     """
-    return dict(done = 0, cuts = [], left_out = 0, parts = 0, spare = False, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
+    return dict(done = 0, cuts = [], number = None, left_out = 0, parts = 0, spare = False, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
 
 def tasks_of(request):
     """A request may have thousands, so each gets the rest of its entries only as it is begun."""
@@ -200,6 +201,7 @@ def take_shot(request, task, m):
         task.update(done = task["done"] + 1, spare = False)
         return
     shot = m.value
+    task["number"] = shot.get("shot")
     has_bits, is_plain = type(shot.get("bits")) == "string", len(shot) == (2 if "shot" in shot else 1)
     if is_plain and has_bits:
         shot = shot["bits"]
@@ -296,8 +298,9 @@ def as_piece(request, task, value):
     return None if value == None else kept, [json.encode(key) for key in unjoinable]
 
 def note_cut(task, error, counts):
-    """Is for a piece that gave shots and no outcome. If outcomes are added up, it counts whole or not at all, like one that is not streamed."""
-    if error not in CUT_OFF or not (task["sums"] or task["restarted"]):
+    """Is for a piece that gave shots and no outcome. If outcomes are added up, or shots left out, it counts whole or not at all, like one that is not streamed."""
+    skipped = type(task["number"]) == "int" and task["done"] - task["before"] < task["number"] and task["number"] < task["asked"]
+    if error not in CUT_OFF or not (task["sums"] or task["restarted"] or task["left_out"] or skipped):
         task["cuts"] = task["cuts"][:1] + [error]
         return
     task["done"] = task["before"]
@@ -312,9 +315,23 @@ def restart(request, task):
     task.update(restarted = True, done = 0)
     return True
 
+def counts_nothing(request, value):
+    if type(value) != "dict":
+        return value == None
+    counts = value.get("counts", {})
+    return is_sum("counts", counts) and not any(counts.values()) and (request.value.get("counts_only") or len(value) == int("counts" in value))
+
 def take_value(request, task, value):
     """Takes the outcome of a piece that did not fail. Returns what is left of it to send, and an error or None."""
     wanted, came = shots_wanted(task), task["done"] - task["before"]
+    is_empty = not came and request.value["stream"] and task["asked"] < task["command"]["shots"] and counts_nothing(request, value)
+    if task["cuts"] and came < task["asked"] and (came or is_empty):
+        return None, None if restart(request, task) else UNCOUNTED
+    if is_empty and (task["singly"] or not task["done"]):  # the device left out all of this piece
+        if task["singly"]:  # the client may have more, of a piece that was cut off
+            reply(request.origin, {"index": task["index"], "from": task["done"], "shots": []}, tag = request.tag)
+        task["left_out"] += task["asked"]
+        return None if task["singly"] else value, None
     if came > task["asked"] or (task["singly"] and not came) or (came and not task["singly"]):
         return None, "device_error: it gave %d of %d shots singly" % (task["done"] if task["singly"] else came, wanted)
     if not came:  # a device need not report single shots, even if they are asked for

@@ -26,7 +26,9 @@ _bookings: list[ScriptSession] = []
 
 
 class _ScriptBookings(OwnBookings):
-    def in_the_way(self, device: str, suited: list[str], seconds: Seconds, project: str | None) -> Session | None:
+    def in_the_way(
+        self, device: str, suited: list[str], seconds: Seconds, options: Mapping[str, Any]
+    ) -> Session | None:
         for booking in [each for each in _bookings if not each._closed]:
             try:
                 window = booking.hold()

@@ -112,11 +112,11 @@ class Sampler(cirq.Sampler):
             rules["unfit"] = [name for name, each in devices.items() if each.size < width]
         elif self._device not in devices:
             raise ValueError(f"there is no quantum device {self._device!r}; Client.devices() lists them")
-        queue, project = split_options(self._options)[0], self._options.get("project")
+        queue = split_options(self._options)[0]
         suited = [
             name for name, each in devices.items() if each.has(queue["needs"]) and name not in rules.get("unfit", ())
         ]
-        if booking := self.client._bookings.in_the_way(self._device, suited, self._seconds, project):
+        if booking := self.client._bookings.in_the_way(self._device, suited, self._seconds, self._options):
             if tags := self._options.get("tags"):
                 booking.job.tag(tags)
             rules |= {"then": seconds_of(self._seconds), "queue": queue}

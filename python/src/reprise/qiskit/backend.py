@@ -290,8 +290,7 @@ class RepriseBackend(BackendV2):
         if self._joined and (is_named or not unfit) and takes_commands(self._joined):
             return self._joined
         suited = [self._device] if is_named else [each.name for each in self._devices if each.name not in unfit]
-        project = self._session_options.get("project")
-        return self.client._bookings.in_the_way(self._device, suited, self._seconds, project)
+        return self.client._bookings.in_the_way(self._device, suited, self._seconds, self._session_options)
 
     @as_qiskit()
     def retrieve_job(self, job_id: str) -> RepriseJob:

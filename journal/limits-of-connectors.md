@@ -11,8 +11,7 @@ So only the equipment can refuse a late start, by `command.deadline`. That agent
 
 In one run its job has ended, and in the other it still runs. Every request fails alike in both. The next command must not start in the second, so the device stays down in the first too, until its provider says which it is by a restart.
 
-**The proof does not cover two cases.** The kit asks only for the job's state, so the device also stays down if just that request fails, and the result could be fetched.
-And the kit keeps no note of the job, so a restart after a crash frees the device too, though nobody has looked.
+**The proof does not cover a restart.** The kit keeps no note of the job, so a restart after a crash frees the device too, though nobody has looked.
 
 ## A subclass of a standard gate
 

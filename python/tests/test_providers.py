@@ -390,6 +390,23 @@ def test_a_backends_job_keeps_its_device_through_failed_requests():
     assert (_awaited(job, command), job.ended) == ("its result", True)
 
 
+def test_a_job_whose_state_cannot_be_read_ends_with_its_result():
+    ended, command = threading.Event(), SimpleNamespace(id="1.0.1", abandoned=threading.Event())
+    began = time.monotonic()
+
+    def in_final_state():
+        if time.monotonic() > began + 60:
+            pytest.fail("its result was never taken")
+        raise ConnectionError
+
+    def result():
+        command.abandoned.set()
+        return ended.wait() and "its result"
+
+    job = SimpleNamespace(in_final_state=in_final_state, result=result, cancel=ended.set)
+    assert _awaited(job, command) == "its result"
+
+
 DIALECTS = [
     "qubit[3] q; bit[3] c; h q[0]; cnot q[0], q[1]; gpi2(0.3) q[2]; ms(0.1, 0.2, 0.9) q[1], q[2]; c = measure q;",
     'OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; creg a[1]; creg b[1]; U1q(1, 2) q[0]; ZZ q[0], q[1]; h q[1];'

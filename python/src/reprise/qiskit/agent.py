@@ -11,6 +11,7 @@ import pickle
 import pkgutil
 import random
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -33,6 +34,7 @@ from .translation import Translation
 
 _LONGEST_POLL_S = 0.5
 _FETCH_RETRIES = 3
+_UNANSWERED_BEFORE_FETCH = 10
 # A backend keeps all of a result's different outcomes, or with memory all its shots, in several copies.
 _MAX_RESULT_BITS = 1 << 27
 # These compute in the process that calls them. Not all of their packages need be installed.
@@ -166,14 +168,28 @@ def _is_local_simulator(backend: BackendV2) -> bool:
 def _awaited(job: JobV1, command: provider.Command) -> Any:
     """A job keeps the device until it is known to have ended, so that no two ever run at once."""
     began, cancelled, failures = time.monotonic(), False, 0
+    fetched: list[Any] = []
+    fetcher, unanswered = threading.Thread(), 0
+
+    def fetch() -> None:
+        with suppress(Exception):
+            fetched.append(job.result())
+
     while True:
+        if fetched:
+            return fetched[0]
+        # A result also shows that the job has ended. Asking waits for that, and this thread must be free to cancel.
+        if unanswered >= _UNANSWERED_BEFORE_FETCH and not fetcher.is_alive():
+            fetcher = threading.Thread(target=fetch, daemon=True)
+            fetcher.start()
         try:
             if job.in_final_state():
                 break
+            unanswered = 0
         except Exception:
             if not failures:
                 _log.warning("cannot tell whether command %s has ended; asking on", command.id, exc_info=True)
-            failures += 1
+            failures, unanswered = failures + 1, unanswered + 1
         pause = min(0.001 * 2 ** min(failures, 10) + (time.monotonic() - began) / 20, _LONGEST_POLL_S)
         if command.abandoned.is_set():
             if not cancelled:

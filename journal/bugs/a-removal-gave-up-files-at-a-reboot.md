@@ -4,12 +4,12 @@
 
 **Found by.** An independent tester (a model), on real processes.
 
-**Cause.** A dead node must be removable, so a drain waited for files only while the node answered.
+**Cause.** A dead node must be removable, so a drain waited for files only while the node answered. And all of a lane's replicas could leave before any file had followed.
 
-**Fix.** Once a command has seen the node running with files, it waits until it has seen them handed over.
+**Fix.** No sound replica leaves a lane while one that stays lacks files, so the holders change one at a time. And once a command has seen the node running with files, it waits until it has seen them handed over.
 
-**Test.** `TestADrainWaitsForANodeThatFallsSilentWithFiles`.
+**Tests.** `TestOnlyADeadReplicaLeavesWhileOneThatStaysLacksFiles`, `TestADrainWaitsForANodeThatFallsSilentWithFiles`.
 
-**Cost.** If the node dies for good meanwhile, `drain`, `remove` or `replace` must be run again, and says so.
+**Cost.** Several moves of one lane copy its files in turn. If the node dies for good meanwhile, `drain`, `remove` or `replace` must be run again, and says so.
 
-**Limit.** A command that begins while the node is down takes it for dead. So do callers of `ChangeTopology` itself.
+**Limit.** A command that begins while the node is down takes it for dead. So do callers of `ChangeTopology` itself. That matters for a sole replica.

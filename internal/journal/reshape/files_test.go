@@ -1,6 +1,7 @@
 package reshape
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -38,5 +39,22 @@ func TestADrainWaitsForANodeThatFallsSilentWithFiles(t *testing.T) {
 		if why := handover.Pending(&reprisev1.GetClusterResponse{Nodes: []*node{step.said}}); (why != "") != step.waits {
 			t.Errorf("at step %d, it waits for %q", i, why)
 		}
+	}
+}
+
+func TestOnlyADeadReplicaLeavesWhileOneThatStaysLacksFiles(t *testing.T) {
+	c := newTended(t, 4)
+	replicas := c.topology.Lanes[1].Replicas
+	leaver, giver, newcomer := name(replicas[0]), name(replicas[1]), name(replicas[2])
+	c.distort = func(s *reprisev1.GetClusterResponse) { findNode(s, giver).FilesAwaitedBy = []string{newcomer} }
+	request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Replicas{
+		Replicas: &reprisev1.SetReplicas{Lane: 1, Nodes: []string{giver, newcomer, "journal-4"}},
+	}}
+	if next, why, err := Step(c.topology, c.survey(), request); next != nil || err != nil || !strings.Contains(why, newcomer+" has yet to fetch") {
+		t.Errorf("%s leaves: %t, and the change waits for %q; %v", leaver, next != nil, why, err)
+	}
+	c.down = replicas[:1]
+	if next, why, err := Step(c.topology, c.survey(), request); next == nil {
+		t.Errorf("with %s dead, the change waits for %q; %v", leaver, why, err)
 	}
 }

@@ -65,13 +65,19 @@ func (p *plan) awaitAllSettled() bool {
 	return settled
 }
 
-// awaitFiles ends every move of replicas, since the operator may then give up the next disk. A full node can fetch nothing, and is the next to be replaced.
+// awaitFiles ends every move of replicas, since the operator may then give up the next disk.
 func (p *plan) awaitFiles() {
+	p.await("%s", p.filesAwaited(func(uint32) bool { return true }))
+}
+
+// filesAwaited names one of some nodes that lacks files, or returns "". A full node can fetch nothing, and is the next to be replaced.
+func (p *plan) filesAwaited(among func(uint32) bool) string {
 	for _, node := range lackingFiles(p.status) {
-		if !isFull(node) {
-			p.await("%s has yet to fetch some jobs' files", node.Node)
+		if id, _ := model.ParseNode(node.Node); !isFull(node) && among(uint32(id)) {
+			return node.Node + " has yet to fetch some jobs' files"
 		}
 	}
+	return ""
 }
 
 // move takes one step of a lane towards those replicas: at most one joins and one leaves.
@@ -104,6 +110,9 @@ func (p *plan) move(lane int, target []uint32) {
 	givingUp, kept := len(leavers) > 0 && !voter(leavers[0]), ""
 	if len(leavers) > 0 && !givingUp {
 		kept = historyKeeps(p.status, lane, name(leavers[0]))
+		if sound(leavers[0]) && lane != int(model.ControlLane) {
+			kept = cmp.Or(kept, p.filesAwaited(func(id uint32) bool { return slices.Contains(config.Replicas, id) && slices.Contains(target, id) }))
+		}
 	}
 	switch leased := slices.IndexFunc(step, p.leased); {
 	case !givingUp && (newcomers > 1 || outgoing > 1):

@@ -56,15 +56,34 @@ func (q Query) In(src Source) *Search {
 				tests = append(tests, test{c.field, c.holds})
 			}
 		}
-		if ofDevice != nil {
-			tests = append(tests, test{deviceField, remembered(func(v value) bool { return s.useMeets(v, ofDevice) })})
+		for _, group := range groupsOf(ofDevice) {
+			tests = append(tests, test{deviceField, remembered(func(v value) bool { return s.useMeets(v, group) })})
 		}
-		if ofFault != nil {
-			tests = append(tests, test{faultField, remembered(func(v value) bool { return s.faultMeets(v, ofFault) })})
+		for _, group := range groupsOf(ofFault) {
+			tests = append(tests, test{faultField, remembered(func(v value) bool { return s.faultMeets(v, group) })})
 		}
 		s.alternatives = append(s.alternatives, tests)
 	}
 	return s
+}
+
+// rivals reports whether two conditions each name a value of one field, as in `device = a/0 and device = b/0`.
+// Those cannot be meant of one use or fault. Each needs its own, and any of these may meet the other conditions.
+func (c *condition) rivals(other *condition) bool {
+	return c != other && c.field == other.field && c.operator == equal && other.operator == equal
+}
+
+// groupsOf returns the sets of conditions for each of which a job needs a use, or a fault.
+func groupsOf(conditions []*condition) (groups [][]*condition) {
+	for _, c := range conditions {
+		if slices.ContainsFunc(conditions, c.rivals) {
+			groups = append(groups, []*condition{c})
+		}
+	}
+	if len(groups) < len(conditions) {
+		groups = append(groups, conditions)
+	}
+	return groups
 }
 
 // ReadBy narrows the search to the jobs that any of these names owns, or that are shared with one. The columns lack the readers of
@@ -98,7 +117,8 @@ func (t test) passedBy(fill func(*sink)) (passed bool) {
 }
 
 func allHold(conditions []*condition, fill func(*sink)) bool {
-	return !slices.ContainsFunc(conditions, func(c *condition) bool { return !test{c.field, c.holds}.passedBy(fill) })
+	held := slices.DeleteFunc(slices.Clone(conditions), func(c *condition) bool { return !test{c.field, c.holds}.passedBy(fill) })
+	return !slices.ContainsFunc(conditions, func(c *condition) bool { return !slices.Contains(held, c) && !slices.ContainsFunc(held, c.rivals) })
 }
 
 // useMeets holds for the uses that a job's list leaves out, since whoever looks for spoilt results must miss none.

@@ -10,4 +10,4 @@
 
 **Test.** `TestALogoutTakesAProjectsResultsButNotItsQuotaFromAPlainToken`.
 
-**Cost.** A leaver's plain token charges their last project until `token revoke --user`.
+**Cost.** A leaver's plain token charges their last project until `token revoke --user`, unless the provider has refused a login of theirs: without a login to renew, the cluster cannot tell a leaver from a member who has logged out. `TestASilentLeaversPlainTokenChargesNoProject` is marked for it.

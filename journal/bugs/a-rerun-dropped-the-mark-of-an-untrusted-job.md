@@ -10,4 +10,4 @@
 
 **Test.** `TestStatusAndVerifySayThatAFaultyWorkerTouchedAJob` and `TestAnUntrustedJobsListEndsWithThatAndNothingRunsOnItsOutcomes`.
 
-**Cost.** `commands --out` and Python's `Evidence.commands` give only the error for such a job; `--json` has the list. A continuation that began before its source was marked shows the mark to whoever asks for it by id and may read the source, but not in lists.
+**Cost.** `commands --out` and Python's `Evidence.commands` give only the error for such a job; `--json` has the list. A continuation that began before its source was marked shows the mark to whoever may read the source, also in lists (`TestAListShowsThatMarkToo`), which look up the source of each continuation from before the fourth release.

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func everySecond() *reprisev1.SubmitRequest {
@@ -66,6 +67,19 @@ func TestALogoutTakesAProjectsResultsButNotItsQuotaFromAPlainToken(t *testing.T)
 		if got := must(c.operator.Wait(ctx, job)).State; got != state {
 			t.Errorf("job %d is %v, want %v", job, got, state)
 		}
+	}
+}
+
+func TestASilentLeaversPlainTokenChargesNoProject(t *testing.T) {
+	knownbug.Fails(t, "her last project pays")
+	c := startCampus(t, time.Hour)
+	ada := c.logIn("ada", "chem")
+	plain, _ := c.researcher("ada")
+	call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "chemistry", Allowance: durationpb.New(time.Hour)}})
+	must(client.CallSignOn(t.Context(), ada, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: ada.Config().Token}))
+	c.idp.Set(signontest.Person{Subject: "ada", Disabled: true})
+	if job, err := plain.Submit(t.Context(), &reprisev1.SubmitRequest{Source: echoProgram}); err == nil && job.Spec.Project == "chemistry" {
+		t.Error("her last project pays")
 	}
 }
 

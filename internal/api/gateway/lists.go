@@ -67,6 +67,11 @@ func (g *Gateway) ListJobs(ctx context.Context, r *connect.Request[reprisev1.Lis
 			response.ScriptArgs[response.Jobs[i].Id] = args
 		}
 	}
+	for i, job := range response.Jobs {
+		if response.Jobs[i], err = withLendersMark(ctx, job, g.job); err != nil {
+			return nil, err
+		}
+	}
 	g.showStates(ctx, response.Jobs)
 	return respond(response, g.addWaits(ctx, response.Jobs))
 }

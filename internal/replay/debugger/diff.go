@@ -183,7 +183,7 @@ func byThread(kinds []string) sorter {
 }
 
 // byProcess is for a job that borrows its outcomes, and its partner. They have other records of windows and settings,
-// so only what their processes did is compared. Each command, sent or borrowed, comes just before its outcome.
+// so only what their processes did and replied is compared. Each command, sent or borrowed, comes just before its outcome.
 func byProcess() sorter {
 	type name struct {
 		cell    model.CellID
@@ -194,7 +194,9 @@ func byProcess() sorter {
 		issued := func(command, fingerprint uint64) {
 			open[name{at.cell, command}] = entry{spot: at.at(at.Epoch, at.Index), essence: fmt.Append(nil, "command ", fingerprint)}
 		}
-		if sent := r.GetSent(); sent.GetReservation() != 0 {
+		if sent := r.GetSent(); sent.GetAddress() != 0 {
+			return byThread(nil)(at, r)
+		} else if sent.GetReservation() != 0 {
 			issued(uint64(sent.Tag), sent.Fingerprint)
 		} else if b := r.GetBorrowed(); b != nil {
 			issued(b.Command, model.Checksum([]byte(b.Request.GetJson())))

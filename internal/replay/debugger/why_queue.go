@@ -3,6 +3,7 @@ package debugger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/records"
 )
 
@@ -35,9 +37,16 @@ func (e queueEvent) isOf(request queueEvent) bool {
 // queueEventsBack visits the queue's events of some epochs, latest first, until visit returns false.
 func (s *Session) queueEventsBack(ctx context.Context, first, through model.Epoch, visit func(queueEvent) bool) error {
 	const longestSpan = 1 << 15
+	head, err := s.src.Head(ctx)
+	if err != nil {
+		return err
+	}
 	for span := model.Epoch(firstSearchEpochs); through >= first; span = min(span*searchGrowth, longestSpan) {
 		var events []queueEvent
 		from := through + 1 - min(span, through+1-first)
+		if through > head.Horizon { // What has expired is asked for only once the rest has not sufficed.
+			from = max(from, head.Horizon+1)
+		}
 		request := &reprisev1.LogsRequest{GridOnly: true, FromEpoch: uint64(from), ThroughEpoch: uint64(through)}
 		query := records.Query{Request: request, Blocks: record.OfKinds(record.KindQueue), Raw: func(d model.CellDigest, block []byte) error {
 			for packed := range record.All(block) {
@@ -76,10 +85,25 @@ func (w *walk) wait(job *reprisev1.Job, request *reprisev1.WhyRequest) (move, er
 	next, err := w.lastInQueue(job, model.Epoch(job.StartEpoch), through, func(e queueEvent) bool {
 		return e.Kind <= reprisev1.QueueEvent_KIND_LEFT && e.Part == *cmp.Or(request.Part, &e.Part) && e.Id == *cmp.Or(request.Reservation, &e.Id)
 	})
-	if next == nil && err == nil {
+	if errors.Is(err, history.ErrExpired) {
+		return w.expiredWait(job, request, min(through, head.Horizon), err)
+	} else if next == nil && err == nil {
 		err = refuse(ErrNotFound, "job %d has not waited in the queue through epoch %d; `reprise reservations --job %d` lists what it has booked", job.Id, through, job.Id)
 	}
 	return next, err
+}
+
+// expiredWait goes by a kept job's own log, which has the answers to its requests, but nothing of the queue.
+func (w *walk) expiredWait(job *reprisev1.Job, request *reprisev1.WhyRequest, through model.Epoch, expired error) (move, error) {
+	found, err := w.findLast(w.ctx, job, request.Part, through, ofKind(record.KindReservation, func(r *reprisev1.Record) bool {
+		e := r.GetReservation()
+		return e.Kind <= reprisev1.ReservationEvent_KIND_REFUSED && e.Id == *cmp.Or(request.Reservation, &e.Id)
+	}))
+	if found == nil {
+		return nil, cmp.Or(err, fmt.Errorf("no job keeps the queue's log, and %w", expired))
+	}
+	w.addText(found.Epoch, "queue", "the queue's log has expired, so only the answer to its last request is known")
+	return w.record(*found, wholeRecord), err
 }
 
 // granted follows a grant through the queue, if that is where it came from.

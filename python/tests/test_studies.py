@@ -93,6 +93,25 @@ def test_diff_sees_that_a_continuation_sent_another_circuit(client):
         assert "the commands differ" in job.diff(other).differences[0].detail
 
 
+def test_diff_sees_that_a_continuation_gave_another_reply(client):
+    def asked(job):
+        with job.connect() as connection:
+            connection.ask("go")
+        job.wait(PATIENCE_S)
+        return job
+
+    source = 'def main(args):\n    m = recv()\n    reply(m.origin, args["x"], tag = m.tag)\n'
+    first = asked(client.submit(source=source, args={"x": 0}))
+    for x in (0, 1):
+        assert len(first.diff(asked(first.continue_with(source=source, args={"x": x}))).differences) == x
+
+
+def test_the_deepest_result_reaches_a_dependent(client):
+    deep = client.submit(source="def main(args):\n    v = 1\n    for _ in range(200):\n        v = [v]\n    return v\n")
+    later = client.submit(source='def main(args): return args["results"][0]', after=deep)
+    assert later.result(PATIENCE_S) == deep.result()
+
+
 def test_any_result_passes_through_a_retry_and_evidence(cluster, client, tmp_path):
     odd = 'def main(args):\n    return [float("nan"), -math.inf, math.inf, None, b"a", "],\\"\\n", 1.0][args["i"]]\n'
     again = client.map(source=odd, items=[{"i": i} for i in range(8)]).retry_failed()

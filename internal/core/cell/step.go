@@ -146,7 +146,7 @@ func (c *Cell) returned(p *process, value vm.Value) {
 }
 
 func (c *Cell) startMain(p *process) error {
-	args, err := c.m.FromJSON([]byte(c.argsJSON), c.dialect())
+	args, err := c.m.FromWrappedJSON([]byte(c.argsJSON), c.dialect(), c.rules.SpareArgumentLevels())
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ const (
 	partPace, bytePace, paceBurst = model.Time(time.Millisecond), 64, model.Time(10 * time.Millisecond)
 	// All plans together start no more in an epoch once they have reached either of these.
 	plannedParts, plannedBytes = 32, 1 << 20
+	// serviceWait is how long after an item's last try its next waits for a service.
+	serviceWait = model.Time(time.Minute)
 )
 
 // Members are numbered from their array's id: first each item's first try, then each one's second, and so on.
@@ -91,7 +93,7 @@ func (g *Grid) startPlanned() {
 
 // startNext returns the bytes of the start that it has made, or 0 if the plan must wait.
 func (g *Grid) startNext(p *plan) int {
-	if p.job.plan == nil || p.next() == 0 || model.Time(p.Paced) >= g.now() || p.spec().Schedule != nil && g.clockInDoubt() {
+	if p.job.plan == nil || p.next() == 0 || model.Time(p.Paced) >= g.now() || p.spec().Schedule != nil && g.clockInDoubt() || p.withdrawn() > 0 || g.awaitsService(p) {
 		return 0
 	}
 	id := p.next()
@@ -164,6 +166,7 @@ func (g *Grid) startMember(p *plan, id model.JobID, s *journalpb.Submit) {
 		j.info.Index, p.Again = uint64(p.itemOf(id)), p.Again[1:]
 	}
 	g.launch(j, s, g.Rules().TrustsPlans())
+	g.listenFor(p, j)
 	if g.Rules().CoversMembers() {
 		g.exposeMember(j)
 	} else {
@@ -188,6 +191,7 @@ func (g *Grid) endMember(p *plan, j *job) {
 		return
 	}
 	p.Running = slices.Delete(p.Running, at, at+1)
+	g.hear(j)
 	tally, array := g.tally(p), p.spec().Array
 	if tally.Failed == 0 {
 		tally.Decisive = uint64(j.id)
@@ -197,12 +201,26 @@ func (g *Grid) endMember(p *plan, j *job) {
 		if tally.Succeeded++; array != nil {
 			g.gather(p, j)
 		}
-	case endsByFault(j.verdict) && j.id <= p.job.id+size*model.JobID(array.GetRetries()) && (!p.Closed || !g.Rules().AbortsPlans()):
+	case g.mayRetry(j) && j.id <= p.job.id+size*model.JobID(array.GetRetries()) && (!p.Closed || !g.Rules().AbortsPlans()):
 		p.Again = append(p.Again, uint64(j.id+size))
 	default:
 		tally.Failed++
 	}
 	g.review(p)
+}
+
+func (g *Grid) mayRetry(j *job) bool {
+	return endsByFault(j.verdict) || j.info.State == reprisev1.JobState_JOB_STATE_REFUSED && g.Rules().RetriesRefusedMembers()
+}
+
+// awaitsService reports whether an array's next start is a retry that a service's absence would use up.
+func (g *Grid) awaitsService(p *plan) bool {
+	if len(p.Again) == 0 || p.next() != model.JobID(p.Again[0]) || !g.Rules().RetriesRefusedMembers() {
+		return false
+	}
+	last := g.job(p.next() - model.JobID(len(p.items)))
+	return last != nil && g.now() < model.Time(last.info.EndedAt.AsTime().UnixNano())+serviceWait &&
+		slices.ContainsFunc(p.spec().Links, func(name string) bool { return g.services[name] == nil })
 }
 
 // countsMembers reports whether an ended job is a schedule whose last members have yet to end.
@@ -257,6 +275,10 @@ func (g *Grid) planWaitsFor(p *plan) string {
 		return fmt.Sprintf("job %d to end", awaited[0])
 	case len(awaited) > 1:
 		return fmt.Sprintf("job %d and %d more to end", awaited[0], len(awaited)-1)
+	case p.withdrawn() > 0:
+		return "the cluster to run its last member; `reprise cluster` says what is down"
+	case g.awaitsService(p):
+		return "a service that it links to, before it tries an item again"
 	case p.next() != 0 && g.pressure.full.inForce(p.job.info.Owner, g.now()) != nil:
 		return "room for more of its owner's jobs; `reprise cluster` says what is short"
 	case p.next() != 0 && g.accounts.slack(p.job.account, priceOf(p.spec())) < 0:

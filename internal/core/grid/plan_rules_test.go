@@ -179,3 +179,54 @@ func TestACancelledScheduleCountsItsLastMember(t *testing.T) {
 	p.step()
 	p.want("running, succeeded and held", []any{p.jobs[1].Members.Running, p.jobs[1].Members.Succeeded, known(1)}, []int{0, 1, 0})
 }
+
+func TestAfterAnOutageOfWorkersOnlyTheLatestTimeRuns(t *testing.T) {
+	for overlap, stale := range map[bool][]uint64{false: {2}, true: {2, 3, 4, 5, 6}} {
+		p := newPlanner(t)
+		p.step(planned("ada", &reprisev1.JobSpec{Schedule: &reprisev1.Timetable{Overlap: overlap}}))
+		p.stalled = true
+		for range 20 {
+			p.after(1000 * ms)
+		}
+		p.want("started", p.started(), stale)
+		for _, id := range stale {
+			p.want("a stale member", p.jobs[id].State, reprisev1.JobState_JOB_STATE_CANCELLING)
+			p.step(requests(model.CellOf(model.JobID(id), 0, lanes), settled))
+			p.want("started before its end", p.started(), stale)
+			p.step(returns(id, stateCancelled, ""))
+		}
+		p.want("started and missed", []any{p.started(), p.jobs[1].Members.Missed}, []any{append(stale, 21), 19 - len(stale)})
+	}
+}
+
+var settled = &journalpb.Request{Kind: &journalpb.Request_Settled{Settled: 1}}
+
+func TestAMemberThatAnswersOutlivesAnotherLanesOutage(t *testing.T) {
+	p := newPlanner(t)
+	p.step(planned("ada", &reprisev1.JobSpec{Schedule: &reprisev1.Timetable{GraceSeconds: 1}}))
+	p.stalled = true
+	told := decisionsOf(t, p.seal(1000 * ms).Decisions[0])
+	p.want("it is asked for a word", told[len(told)-1].GetSettle() != 0, true)
+	p.after(3000 * ms)
+	p.step(requests(model.CellOf(2, 0, lanes), settled))
+	p.after(60_000 * ms)
+	p.want("the member", p.job(2).State, stateRunning)
+}
+
+func TestARetryWaitsAWhileForItsService(t *testing.T) {
+	service := submit("ada", "", program, &reprisev1.JobSpec{Serves: "db"})
+	for _, comesBack := range []bool{true, false} {
+		p := newPlanner(t)
+		p.step(service, planned("ada", &reprisev1.JobSpec{Links: []string{"db"}, Array: &reprisev1.Array{Size: 2, AtOnce: 1, Retries: 1}}))
+		p.step(returns(1, stateSucceeded, "1"), returns(3, stateSucceeded, "1"))
+		p.after(50_000 * ms)
+		p.want("the second item, and the array", []any{p.jobs[4].State, p.jobs[2].State}, []any{stateRefused, stateRunning})
+		if comesBack {
+			p.step(service)
+			p.want("its retry", p.jobs[6].GetState(), stateRunning)
+		} else {
+			p.after(10_000 * ms)
+			p.want("the array", p.jobs[2].State, stateFailed)
+		}
+	}
+}

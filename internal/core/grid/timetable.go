@@ -59,14 +59,18 @@ func (g *Grid) keepSchedules() {
 		if p.spec().Schedule == nil {
 			continue
 		}
+		g.withdrawStale(p)
 		if p.DueJob != 0 && (p.Next <= now || p.Due+p.grace() < now || p.Due <= p.Recovered) {
-			p.DueJob = 0
-			g.miss(p, p.Due, p.Due, 1, missedWaiting)
+			why := missedWaiting
+			if p.DueJob = 0; p.withdrawn() > 0 {
+				why = missedDown
+			}
+			g.miss(p, p.Due, p.Due, 1, why)
 		}
 		if p.Next <= now {
 			g.comeDue(p, &budget)
 		}
-		if g.plans.wake = min(g.plans.wake, p.Next); p.DueJob != 0 {
+		if g.plans.wake = min(g.plans.wake, p.Next); p.DueJob != 0 || len(p.Unheard) > 0 {
 			g.plans.wake = now
 		}
 	}
@@ -97,7 +101,7 @@ func (g *Grid) comeDue(p *plan, budget *int) {
 		g.miss(p, due, due, 1, missedRefused)
 	case due+p.grace() < now || due <= p.Recovered:
 		g.miss(p, due, due, 1, outage)
-	case len(p.Running) > 0 && !p.spec().Schedule.Overlap:
+	case len(p.Running) > p.withdrawn() && !p.spec().Schedule.Overlap:
 		g.miss(p, due, due, 1, missedRunning)
 	default:
 		p.Due, p.DueJob = due, uint64(id)

@@ -15,3 +15,10 @@ func (s Set) CountsLiveFollowers() bool { return s.Version() >= 5 }
 
 // CountsLateMembers says that a schedule which has ended is kept, and its counts follow, until its last members have ended too.
 func (s Set) CountsLateMembers() bool { return s.Version() >= 5 }
+
+// WithdrawsStaleMembers says that a schedule cancels a member that has not begun in time, and starts no other until that has ended.
+// Before, all that it had started during an outage of workers ran afterwards.
+func (s Set) WithdrawsStaleMembers() bool { return s.Version() >= 5 }
+
+// RetriesRefusedMembers says that an array's retries cover members that were refused, and wait a while for a service that is missing.
+func (s Set) RetriesRefusedMembers() bool { return s.Version() >= 5 }

@@ -50,7 +50,7 @@ func jsonFunctions() []definition {
 				panic(c.BadArg(0, "a string or bytes"))
 			}
 			m.alloc(int64(c.Arg(0).Len()))
-			return m.decodeJSON([]byte(c.Arg(0).text()), c.Arg(1), Strict)
+			return m.decodeJSON([]byte(c.Arg(0).text()), c.Arg(1), Strict, 0)
 		}},
 	}
 }
@@ -68,10 +68,15 @@ func (m *Machine) AppendJSON(dst []byte, v Value, dialect Dialect) (_ []byte, er
 
 // FromJSON reads one JSON value. Objects become dicts, and a whole number that
 // fits in 64 bits becomes an int.
-func (m *Machine) FromJSON(data []byte, dialect Dialect) (_ Value, err error) {
+func (m *Machine) FromJSON(data []byte, dialect Dialect) (Value, error) {
+	return m.FromWrappedJSON(data, dialect, 0)
+}
+
+// FromWrappedJSON is FromJSON for a value whose outer levels do not count toward MaxValueDepth.
+func (m *Machine) FromWrappedJSON(data []byte, dialect Dialect, levels int) (_ Value, err error) {
 	defer catch(&err)
 	m.enter()
-	return m.decodeJSON(data, Value{}, dialect), nil
+	return m.decodeJSON(data, Value{}, dialect, -levels), nil
 }
 
 func jsonEscape(b byte) string {
@@ -166,11 +171,11 @@ func (p *printer) jsonKey(key Value) {
 }
 
 // decodeJSON returns fallback, if it is given, for text that is not JSON.
-func (m *Machine) decodeJSON(data []byte, fallback Value, dialect Dialect) Value {
+func (m *Machine) decodeJSON(data []byte, fallback Value, dialect Dialect, depth int) Value {
 	m.charge(fuelFloatText + product(len(data), 8))
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	if json.Valid(data) {
-		return (&jsonReader{m, data, dialect}).value(0)
+		return (&jsonReader{m, data, dialect}).value(depth)
 	}
 	if fallback.IsAbsent() {
 		problem, _ := errors.AsType[*json.SyntaxError](json.Unmarshal(data, new(struct{})))

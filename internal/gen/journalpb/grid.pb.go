@@ -322,8 +322,10 @@ type GridPlan struct {
 	AfterMiss int64 `protobuf:"varint,16,opt,name=after_miss,json=afterMiss,proto3" json:"after_miss,omitempty"`
 	Recovered int64 `protobuf:"varint,17,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// The member that is to start now, if any, and its time.
-	DueJob        uint64 `protobuf:"varint,18,opt,name=due_job,json=dueJob,proto3" json:"due_job,omitempty"`
-	Due           int64  `protobuf:"varint,19,opt,name=due,proto3" json:"due,omitempty"`
+	DueJob uint64 `protobuf:"varint,18,opt,name=due_job,json=dueJob,proto3" json:"due_job,omitempty"`
+	Due    int64  `protobuf:"varint,19,opt,name=due,proto3" json:"due,omitempty"`
+	// Since semantics 5.
+	Unheard       []*GridUnheard `protobuf:"bytes,20,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,75 @@ func (x *GridPlan) GetDue() int64 {
 	return 0
 }
 
+func (x *GridPlan) GetUnheard() []*GridUnheard {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+// A schedule's live member from which the grid has had no word in time.
+type GridUnheard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The second from which it is too late to begin.
+	Stale         int64 `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	Withdrawn     bool  `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridUnheard) Reset() {
+	*x = GridUnheard{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridUnheard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridUnheard) ProtoMessage() {}
+
+func (x *GridUnheard) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridUnheard.ProtoReflect.Descriptor instead.
+func (*GridUnheard) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GridUnheard) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *GridUnheard) GetStale() int64 {
+	if x != nil {
+		return x.Stale
+	}
+	return 0
+}
+
+func (x *GridUnheard) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 // The recent use of a project or, if one is named, of a researcher in it.
 type GridUse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +570,7 @@ type GridUse struct {
 
 func (x *GridUse) Reset() {
 	*x = GridUse{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +582,7 @@ func (x *GridUse) String() string {
 func (*GridUse) ProtoMessage() {}
 
 func (x *GridUse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +595,7 @@ func (x *GridUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridUse.ProtoReflect.Descriptor instead.
 func (*GridUse) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GridUse) GetProject() string {
@@ -568,7 +639,7 @@ type GridRun struct {
 
 func (x *GridRun) Reset() {
 	*x = GridRun{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +651,7 @@ func (x *GridRun) String() string {
 func (*GridRun) ProtoMessage() {}
 
 func (x *GridRun) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +664,7 @@ func (x *GridRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRun.ProtoReflect.Descriptor instead.
 func (*GridRun) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GridRun) GetOwner() string {
@@ -638,7 +709,7 @@ type GridWaiter struct {
 
 func (x *GridWaiter) Reset() {
 	*x = GridWaiter{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +721,7 @@ func (x *GridWaiter) String() string {
 func (*GridWaiter) ProtoMessage() {}
 
 func (x *GridWaiter) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +734,7 @@ func (x *GridWaiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridWaiter.ProtoReflect.Descriptor instead.
 func (*GridWaiter) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GridWaiter) GetBooks() []*Book {
@@ -707,7 +778,7 @@ type GridAdvance struct {
 
 func (x *GridAdvance) Reset() {
 	*x = GridAdvance{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +790,7 @@ func (x *GridAdvance) String() string {
 func (*GridAdvance) ProtoMessage() {}
 
 func (x *GridAdvance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +803,7 @@ func (x *GridAdvance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAdvance.ProtoReflect.Descriptor instead.
 func (*GridAdvance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridAdvance) GetAt() int64 {
@@ -774,7 +845,7 @@ type GridPressure struct {
 
 func (x *GridPressure) Reset() {
 	*x = GridPressure{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +857,7 @@ func (x *GridPressure) String() string {
 func (*GridPressure) ProtoMessage() {}
 
 func (x *GridPressure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +870,7 @@ func (x *GridPressure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPressure.ProtoReflect.Descriptor instead.
 func (*GridPressure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GridPressure) GetPasses() []uint32 {
@@ -859,7 +930,7 @@ type GridAgent struct {
 
 func (x *GridAgent) Reset() {
 	*x = GridAgent{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +942,7 @@ func (x *GridAgent) String() string {
 func (*GridAgent) ProtoMessage() {}
 
 func (x *GridAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +955,7 @@ func (x *GridAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridAgent.ProtoReflect.Descriptor instead.
 func (*GridAgent) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GridAgent) GetNode() uint32 {
@@ -996,7 +1067,7 @@ type GridDevice struct {
 
 func (x *GridDevice) Reset() {
 	*x = GridDevice{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1079,7 @@ func (x *GridDevice) String() string {
 func (*GridDevice) ProtoMessage() {}
 
 func (x *GridDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1092,7 @@ func (x *GridDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDevice.ProtoReflect.Descriptor instead.
 func (*GridDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GridDevice) GetName() string {
@@ -1218,7 +1289,7 @@ type GridClosure struct {
 
 func (x *GridClosure) Reset() {
 	*x = GridClosure{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1301,7 @@ func (x *GridClosure) String() string {
 func (*GridClosure) ProtoMessage() {}
 
 func (x *GridClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1314,7 @@ func (x *GridClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClosure.ProtoReflect.Descriptor instead.
 func (*GridClosure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridClosure) GetMaintenance() *Maintenance {
@@ -1274,7 +1345,7 @@ type GridDoubt struct {
 
 func (x *GridDoubt) Reset() {
 	*x = GridDoubt{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1357,7 @@ func (x *GridDoubt) String() string {
 func (*GridDoubt) ProtoMessage() {}
 
 func (x *GridDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1370,7 @@ func (x *GridDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDoubt.ProtoReflect.Descriptor instead.
 func (*GridDoubt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridDoubt) GetStart() int64 {
@@ -1353,7 +1424,7 @@ type GridPastWindow struct {
 
 func (x *GridPastWindow) Reset() {
 	*x = GridPastWindow{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1436,7 @@ func (x *GridPastWindow) String() string {
 func (*GridPastWindow) ProtoMessage() {}
 
 func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1449,7 @@ func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPastWindow.ProtoReflect.Descriptor instead.
 func (*GridPastWindow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GridPastWindow) GetCell() uint64 {
@@ -1468,7 +1539,7 @@ type GridOutage struct {
 
 func (x *GridOutage) Reset() {
 	*x = GridOutage{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1551,7 @@ func (x *GridOutage) String() string {
 func (*GridOutage) ProtoMessage() {}
 
 func (x *GridOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1564,7 @@ func (x *GridOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
 func (*GridOutage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridOutage) GetFault() uint64 {
@@ -1564,7 +1635,7 @@ type GridJob struct {
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1647,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1660,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -1720,7 +1791,7 @@ type GridPart struct {
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1803,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1816,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -1836,7 +1907,7 @@ type GridBill struct {
 
 func (x *GridBill) Reset() {
 	*x = GridBill{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1919,7 @@ func (x *GridBill) String() string {
 func (*GridBill) ProtoMessage() {}
 
 func (x *GridBill) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1932,7 @@ func (x *GridBill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridBill.ProtoReflect.Descriptor instead.
 func (*GridBill) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GridBill) GetId() uint64 {
@@ -1924,7 +1995,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2007,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2020,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -1976,7 +2047,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2059,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2072,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -2031,7 +2102,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2114,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2127,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -2105,7 +2176,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2188,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2201,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -2186,7 +2257,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2269,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2282,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -2247,7 +2318,7 @@ type GridPressure_Owner struct {
 
 func (x *GridPressure_Owner) Reset() {
 	*x = GridPressure_Owner{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2330,7 @@ func (x *GridPressure_Owner) String() string {
 func (*GridPressure_Owner) ProtoMessage() {}
 
 func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2343,7 @@ func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPressure_Owner.ProtoReflect.Descriptor instead.
 func (*GridPressure_Owner) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{6, 0}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *GridPressure_Owner) GetName() string {
@@ -2336,7 +2407,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\tcore_uses\x18p \x03(\v2\x1b.reprise.journal.v1.GridUseR\bcoreUses\x123\n" +
 	"\x05plans\x18\x8c\x01 \x03(\v2\x1c.reprise.journal.v1.GridPlanR\x05plans\x12:\n" +
 	"\ahorizon\x18\x96\x01 \x01(\v2\x1f.reprise.journal.v1.GridHorizonR\ahorizon\x123\n" +
-	"\x06people\x18\x82\x01 \x03(\v2\x1a.reprise.journal.v1.PersonR\x06people\"\x8b\x04\n" +
+	"\x06people\x18\x82\x01 \x03(\v2\x1a.reprise.journal.v1.PersonR\x06people\"\xc6\x04\n" +
 	"\bGridPlan\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1b\n" +
 	"\targs_json\x18\x02 \x01(\tR\bargsJson\x125\n" +
@@ -2359,7 +2430,12 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"after_miss\x18\x10 \x01(\x03R\tafterMiss\x12\x1c\n" +
 	"\trecovered\x18\x11 \x01(\x03R\trecovered\x12\x17\n" +
 	"\adue_job\x18\x12 \x01(\x04R\x06dueJob\x12\x10\n" +
-	"\x03due\x18\x13 \x01(\x03R\x03due\"k\n" +
+	"\x03due\x18\x13 \x01(\x03R\x03due\x129\n" +
+	"\aunheard\x18\x14 \x03(\v2\x1f.reprise.journal.v1.GridUnheardR\aunheard\"S\n" +
+	"\vGridUnheard\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05stale\x18\x02 \x01(\x03R\x05stale\x12\x1c\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"k\n" +
 	"\aGridUse\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
 	"\n" +
@@ -2543,105 +2619,107 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
 	(*GridPlan)(nil),           // 1: reprise.journal.v1.GridPlan
-	(*GridUse)(nil),            // 2: reprise.journal.v1.GridUse
-	(*GridRun)(nil),            // 3: reprise.journal.v1.GridRun
-	(*GridWaiter)(nil),         // 4: reprise.journal.v1.GridWaiter
-	(*GridAdvance)(nil),        // 5: reprise.journal.v1.GridAdvance
-	(*GridPressure)(nil),       // 6: reprise.journal.v1.GridPressure
-	(*GridAgent)(nil),          // 7: reprise.journal.v1.GridAgent
-	(*GridDevice)(nil),         // 8: reprise.journal.v1.GridDevice
-	(*GridClosure)(nil),        // 9: reprise.journal.v1.GridClosure
-	(*GridDoubt)(nil),          // 10: reprise.journal.v1.GridDoubt
-	(*GridPastWindow)(nil),     // 11: reprise.journal.v1.GridPastWindow
-	(*GridOutage)(nil),         // 12: reprise.journal.v1.GridOutage
-	(*GridJob)(nil),            // 13: reprise.journal.v1.GridJob
-	(*GridPart)(nil),           // 14: reprise.journal.v1.GridPart
-	(*GridBill)(nil),           // 15: reprise.journal.v1.GridBill
-	(*GridClearing)(nil),       // 16: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),          // 17: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),        // 18: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),        // 19: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),         // 20: reprise.journal.v1.GridRefund
-	(*GridPressure_Owner)(nil), // 21: reprise.journal.v1.GridPressure.Owner
-	(*Token)(nil),              // 22: reprise.journal.v1.Token
-	(*Submit)(nil),             // 23: reprise.journal.v1.Submit
-	(*GridBounds)(nil),         // 24: reprise.journal.v1.GridBounds
-	(*Allotment)(nil),          // 25: reprise.journal.v1.Allotment
-	(*HostingRunner)(nil),      // 26: reprise.journal.v1.HostingRunner
-	(*HostedScript)(nil),       // 27: reprise.journal.v1.HostedScript
-	(*GridHorizon)(nil),        // 28: reprise.journal.v1.GridHorizon
-	(*Person)(nil),             // 29: reprise.journal.v1.Person
-	(*Program)(nil),            // 30: reprise.journal.v1.Program
-	(*Plan)(nil),               // 31: reprise.journal.v1.Plan
-	(*Book)(nil),               // 32: reprise.journal.v1.Book
-	(reprisev1.Domain)(0),      // 33: reprise.v1.Domain
-	(*Maintenance)(nil),        // 34: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 35: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 36: reprise.v1.Reason
-	(*Idle)(nil),               // 37: reprise.journal.v1.Idle
-	(*Paused)(nil),             // 38: reprise.journal.v1.Paused
-	(*Ended)(nil),              // 39: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 40: reprise.v1.Fault
-	(*StartRef)(nil),           // 41: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 42: reprise.journal.v1.Quota
+	(*GridUnheard)(nil),        // 2: reprise.journal.v1.GridUnheard
+	(*GridUse)(nil),            // 3: reprise.journal.v1.GridUse
+	(*GridRun)(nil),            // 4: reprise.journal.v1.GridRun
+	(*GridWaiter)(nil),         // 5: reprise.journal.v1.GridWaiter
+	(*GridAdvance)(nil),        // 6: reprise.journal.v1.GridAdvance
+	(*GridPressure)(nil),       // 7: reprise.journal.v1.GridPressure
+	(*GridAgent)(nil),          // 8: reprise.journal.v1.GridAgent
+	(*GridDevice)(nil),         // 9: reprise.journal.v1.GridDevice
+	(*GridClosure)(nil),        // 10: reprise.journal.v1.GridClosure
+	(*GridDoubt)(nil),          // 11: reprise.journal.v1.GridDoubt
+	(*GridPastWindow)(nil),     // 12: reprise.journal.v1.GridPastWindow
+	(*GridOutage)(nil),         // 13: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),            // 14: reprise.journal.v1.GridJob
+	(*GridPart)(nil),           // 15: reprise.journal.v1.GridPart
+	(*GridBill)(nil),           // 16: reprise.journal.v1.GridBill
+	(*GridClearing)(nil),       // 17: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 18: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 19: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 20: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 21: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 22: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 23: reprise.journal.v1.Token
+	(*Submit)(nil),             // 24: reprise.journal.v1.Submit
+	(*GridBounds)(nil),         // 25: reprise.journal.v1.GridBounds
+	(*Allotment)(nil),          // 26: reprise.journal.v1.Allotment
+	(*HostingRunner)(nil),      // 27: reprise.journal.v1.HostingRunner
+	(*HostedScript)(nil),       // 28: reprise.journal.v1.HostedScript
+	(*GridHorizon)(nil),        // 29: reprise.journal.v1.GridHorizon
+	(*Person)(nil),             // 30: reprise.journal.v1.Person
+	(*Program)(nil),            // 31: reprise.journal.v1.Program
+	(*Plan)(nil),               // 32: reprise.journal.v1.Plan
+	(*Book)(nil),               // 33: reprise.journal.v1.Book
+	(reprisev1.Domain)(0),      // 34: reprise.v1.Domain
+	(*Maintenance)(nil),        // 35: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 36: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 37: reprise.v1.Reason
+	(*Idle)(nil),               // 38: reprise.journal.v1.Idle
+	(*Paused)(nil),             // 39: reprise.journal.v1.Paused
+	(*Ended)(nil),              // 40: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 41: reprise.v1.Fault
+	(*StartRef)(nil),           // 42: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 43: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
-	7,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
-	8,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	13, // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	17, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	18, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	22, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	19, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	23, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	9,  // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
-	6,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	24, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
-	25, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
-	2,  // 12: reprise.journal.v1.GridState.uses:type_name -> reprise.journal.v1.GridUse
-	3,  // 13: reprise.journal.v1.GridState.runs:type_name -> reprise.journal.v1.GridRun
-	26, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
-	27, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
-	2,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
+	8,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
+	9,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
+	14, // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	18, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	19, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	23, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	20, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	24, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	10, // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
+	7,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
+	25, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
+	26, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
+	3,  // 12: reprise.journal.v1.GridState.uses:type_name -> reprise.journal.v1.GridUse
+	4,  // 13: reprise.journal.v1.GridState.runs:type_name -> reprise.journal.v1.GridRun
+	27, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
+	28, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
+	3,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
 	1,  // 17: reprise.journal.v1.GridState.plans:type_name -> reprise.journal.v1.GridPlan
-	28, // 18: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
-	29, // 19: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
-	30, // 20: reprise.journal.v1.GridPlan.program:type_name -> reprise.journal.v1.Program
-	31, // 21: reprise.journal.v1.GridPlan.plan:type_name -> reprise.journal.v1.Plan
-	32, // 22: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
-	21, // 23: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	21, // 24: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
-	21, // 25: reprise.journal.v1.GridPressure.full:type_name -> reprise.journal.v1.GridPressure.Owner
-	33, // 26: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	34, // 27: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	12, // 28: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	10, // 29: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	11, // 30: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	34, // 31: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	14, // 32: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	35, // 33: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	36, // 34: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	37, // 35: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	16, // 36: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	15, // 37: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	38, // 38: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	4,  // 39: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	39, // 40: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	40, // 41: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	30, // 42: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	41, // 43: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	42, // 44: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	20, // 45: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	5,  // 46: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 18: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
+	30, // 19: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
+	31, // 20: reprise.journal.v1.GridPlan.program:type_name -> reprise.journal.v1.Program
+	32, // 21: reprise.journal.v1.GridPlan.plan:type_name -> reprise.journal.v1.Plan
+	2,  // 22: reprise.journal.v1.GridPlan.unheard:type_name -> reprise.journal.v1.GridUnheard
+	33, // 23: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
+	22, // 24: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	22, // 25: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
+	22, // 26: reprise.journal.v1.GridPressure.full:type_name -> reprise.journal.v1.GridPressure.Owner
+	34, // 27: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	35, // 28: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 29: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	11, // 30: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	12, // 31: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	35, // 32: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	15, // 33: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	36, // 34: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	37, // 35: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	38, // 36: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	17, // 37: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	16, // 38: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	39, // 39: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	5,  // 40: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	40, // 41: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	41, // 42: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	31, // 43: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	42, // 44: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	43, // 45: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	21, // 46: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	6,  // 47: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -2660,7 +2738,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,12 +84,16 @@ type clientJob struct {
 	job    *reprisev1.Job
 	seqs   map[int]uint64
 	ending bool
+	// overloadedAt is when the simulator last had workers ask for a ration for its first part.
+	overloadedAt time.Duration
 }
 
 type sentInput struct {
 	model.Input
 	tag          int64
 	acknowledged bool
+	// rationedAt is when its lane last refused it for its cell's backlog.
+	rationedAt time.Duration
 }
 
 type act struct{}
@@ -130,6 +134,9 @@ func (c *client) offer(in *sentInput) {
 		Done: func(_ model.Epoch, err error) {
 			if _, noRoom := errors.AsType[producer.NoRoomError](err); noRoom {
 				c.world.result.Coverage.Waited++
+			}
+			if _, rationed := errors.AsType[producer.BacklogError](err); rationed {
+				in.rationedAt = c.world.net.Now()
 			}
 			if err != nil {
 				c.failed = append(c.failed, in)

@@ -11,7 +11,8 @@ import (
 const (
 	// One seed in deadLaneEvery has no fault but a dead data lane, if it has another.
 	deadLaneEvery = 23
-	// The lane dies at laneDiesAt. From laneMissedAt it must get no new jobs, and by laneReturnsAt the others must have saved all that was sent until then.
+	// The lane dies at laneDiesAt. From laneMissedAt it must get no new jobs, and by laneReturnsAt the others must have saved all that was sent until then,
+	// but for what they are told to ration.
 	laneDiesAt, laneMissedAt, laneReturnsAt = 3 * time.Second, 6 * time.Second, 8 * time.Second
 )
 
@@ -52,7 +53,7 @@ func (w *world) checkAroundLane(dead model.LaneID, jobs []*clientJob, messages [
 		}
 	}
 	for _, m := range messages {
-		if m.Cell.Lane() != dead && !m.acknowledged {
+		if m.Cell.Lane() != dead && !m.acknowledged && !w.heldByRation(m) {
 			w.violated(Progress, "a message to %s is not saved while another lane is dead", m.Cell)
 		}
 	}

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"slices"
+	"time"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -9,25 +12,38 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
+func (w *world) overloads() bool { return w.seed%7 == 6 }
+
 // overloadWorkers has the workers of one seed in seven ask for random ceilings and rations. Computing takes
 // no simulated time, so they would never do so by themselves.
 func (w *world) overloadWorkers() {
-	if w.seed%7 != 6 {
+	if !w.overloads() {
 		return
 	}
 	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
 		if _, ok := msg.(*meshpb.Hello); ok && !w.healed && len(w.client.jobs) > 0 && w.rand.IntN(4) == 0 {
-			if job := pick(w.rand, w.client.jobs...).job; job.GetLanes() > 0 {
+			if j := pick(w.rand, w.client.jobs...); j.job.GetLanes() > 0 {
 				millicores := pick[uint32](w.rand, 0, 1, 1, 100)
 				for _, worker := range w.workers {
 					if w.rand.IntN(4) > 0 {
-						askCeiling(worker, to.Node, job, millicores)
-						askRation(worker, to.Node, job, float64(millicores))
+						askCeiling(worker, to.Node, j.job, millicores)
+						askRation(worker, to.Node, j.job, float64(millicores))
+						j.overloadedAt = w.net.Now()
 					}
 				}
 			}
 		}
 		return true
+	})
+}
+
+// heldByRation reports whether a message's lane is answering its tries with a ration that overloadWorkers has asked for.
+func (w *world) heldByRation(m *sentInput) bool {
+	// A worker's word holds for 2 s, and then the ration has to grow.
+	const answeredWithin, askedWithin = 5 * actEvery, 4 * time.Second
+	now := w.net.Now()
+	return now-m.rationedAt <= answeredWithin && slices.ContainsFunc(w.client.jobs, func(j *clientJob) bool {
+		return j.overloadedAt != 0 && now-j.overloadedAt <= askedWithin && m.Cell == model.CellOf(model.JobID(j.job.Id), 0, int(j.job.Lanes))
 	})
 }
 

@@ -5,12 +5,16 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-// callHungryService sends a service that keeps nothing a call that it has too little memory for, and then a small one.
-func callHungryService(t *testing.T, main string) {
+// tooLarge is a call that the service has too little memory for.
+const tooLarge = "'a ' * 200000"
+
+// callHungryService sends a service that keeps nothing a call that it fails on, and then a plain one.
+func callHungryService(t *testing.T, failing, main string) {
 	const serve = "def serve():\n  while True:\n    m = recv(kind='call')\n    reply(m.origin, len([{'word': w} for w in m.value.split()]))\n"
-	const call = "def main(args):\n  sleep(0.1)\n  if call('words', 'a ' * 200000).ok or call('words', 'a b').value != 2:\n    fail('unanswered')\n"
+	call := "def main(args):\n  sleep(0.1)\n  if call('words', " + failing + ").ok or call('words', 'a b').value != 2:\n    fail('unanswered')\n"
 	j := journaltest.New(1, 1)
 	service, err := j.Submit("ada", serve+"def main(args):\n  "+main+"\n", &reprisev1.JobSpec{Serves: "words", Allow: []string{"*"}, MemoryMib: 8})
 	if err != nil {
@@ -28,9 +32,14 @@ func callHungryService(t *testing.T, main string) {
 }
 
 func TestASupervisedServiceOutlivesACallThatItHasNoMemoryFor(t *testing.T) {
-	callHungryService(t, "listen([spawn(serve, supervisor=supervisor(restarts=1000, within=0.01))])\n  recv(kind='finish')")
+	callHungryService(t, tooLarge, "listen([spawn(serve, supervisor=supervisor(restarts=1000, within=0.01))])\n  recv(kind='finish')")
 }
 
 func TestAnUnsupervisedServiceOutlivesACallThatItHasNoMemoryFor(t *testing.T) {
-	callHungryService(t, "serve()")
+	callHungryService(t, tooLarge, "serve()")
+}
+
+func TestAnUnsupervisedServiceOutlivesAnErrorInOneCall(t *testing.T) {
+	knownbug.Fails(t, "(?s)one call has ended the service.*split")
+	callHungryService(t, "7", "serve()")
 }

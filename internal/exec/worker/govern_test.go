@@ -52,15 +52,16 @@ var bulkOperations = map[string]string{
 // bench runs one shard, with or without a governor, and keeps all that comes out of it.
 type bench struct {
 	*shard.Set
-	managed  *shard.Governed
-	t        testing.TB
-	governor *governor
-	epoch    model.Epoch
-	replies  int
-	outputs  map[string]string
-	skipped  bool
-	sum      uint64
-	state    stored.Bytes
+	managed   *shard.Governed
+	t         testing.TB
+	governor  *governor
+	epoch     model.Epoch
+	replies   int
+	crossings int
+	outputs   map[string]string
+	skipped   bool
+	sum       uint64
+	state     stored.Bytes
 	// hashOnly leaves checkpoints out of outputs.
 	hashOnly bool
 	// keep is the most bytes of a checkpoint that are kept.
@@ -104,6 +105,7 @@ func (b *bench) note(output []byte, name ...any) {
 }
 
 func (b *bench) Crossing(in *model.Input, _ bool) {
+	b.crossings++
 	b.note(in.Body, "crossing ", in.Source, in.Cell, in.Seq)
 }
 func (b *bench) Output(*meshpb.Output) { b.replies++ }
@@ -152,13 +154,17 @@ func newBench(t testing.TB, memory int64, bodies ...string) *bench {
 	b := openBench(t, memory, stored.Memory(nil))
 	b.mark(false)
 	for i, body := range bodies {
-		program, _, err := cell.Compile("job.star", []byte("def main(args):\n    "+body+"\n    sleep(1e6)\n"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		b.decide(cellOf(i+1), &journalpb.Decision{Kind: &journalpb.Decision_Start{Start: &journalpb.Start{Program: program, Lanes: 1}}})
+		b.startMain(cellOf(i+1), body, nil)
 	}
 	return b
+}
+
+func (b *bench) startMain(id model.CellID, body string, spec *reprisev1.JobSpec) {
+	program, _, err := cell.Compile("job.star", []byte("def main(args):\n    "+body+"\n    sleep(1e6)\n"))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.decide(id, &journalpb.Decision{Kind: &journalpb.Decision_Start{Start: &journalpb.Start{Program: program, Lanes: 1, Spec: spec}}})
 }
 
 func (b *bench) push(in model.Input) {

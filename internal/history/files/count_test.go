@@ -12,7 +12,10 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // keepEmpty gives a job so many files of no size, which differ from those of any other round.
@@ -56,15 +59,45 @@ func TestAllResearchersTogetherLeaveRoomForALightOne(t *testing.T) {
 	c.must(c.keepEmpty(bob, 0, 100))
 }
 
-func TestTwoResearchersWhoTakeAllTheyCanLeaveRoomForAThird(t *testing.T) {
+// keepBesideGreedy has so many researchers take all that they can, and then another keep a script's files.
+func keepBesideGreedy(t *testing.T, greedy int) {
 	c := newCluster(t, Config{Memory: 128 << 20})
 	c.place(1)
-	for _, job := range []Job{alice, bob} {
-		for round := 0; c.keepEmpty(job, round, 1000) == nil; {
+	for i := range greedy {
+		for round := 0; c.keepEmpty(Job{ID: uint64(i + 1), Owner: fmt.Sprint("r", i)}, round, 1000) == nil; {
 			round++
 		}
 	}
 	c.must(c.keepEmpty(Job{ID: 9, Owner: "eve"}, 0, 3000))
+}
+
+func TestTwoResearchersWhoTakeAllTheyCanLeaveRoomForAThird(t *testing.T) { keepBesideGreedy(t, 2) }
+
+func TestFourResearchersWhoTakeAllTheyCanLeaveRoomForAFifth(t *testing.T) {
+	knownbug.Fails(t, "eve has as many files as a journal node's memory allows")
+	keepBesideGreedy(t, 4)
+}
+
+// A lane's archive waits for each file in turn, so it falls behind unless it takes them as fast as one researcher may add them.
+func TestADistantArchiveKeepsUpWithOneResearchersSmallFiles(t *testing.T) {
+	knownbug.Fails(t, "hold up the lane's archive")
+	const roundTrip = 5 * time.Millisecond
+	objects, release := store.NewMemory()
+	defer release()
+	kept, err := archive.Open(objects.Location())
+	c := newCluster(t, Config{Archive: kept})
+	c.must(err)
+	c.place(1)
+	c.must(c.keepEmpty(alice, 0, filesPerSecond))
+	var waited time.Duration
+	objects.SetFault(func(string, bool) (bool, error) {
+		waited += roundTrip
+		return false, nil
+	})
+	c.must(c.nodes[0].secure(t.Context(), &historypb.Summary{Lane: 1, End: &historypb.Position{Time: time.Now().UnixNano()}}))
+	if waited > time.Second {
+		t.Errorf("the files of one second hold up the lane's archive for %v", waited)
+	}
 }
 
 func TestWithAnArchiveTooManyFilesWaitAndLeaveEarly(t *testing.T) {

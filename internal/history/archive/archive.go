@@ -142,6 +142,15 @@ func (a *Archive) connect(ctx context.Context) error {
 	if err == nil && origin != nil && !origin.Founded {
 		parent, err = a.openInherited(ctx, origin)
 	}
+	if slices.ContainsFunc(a.lost, IsOrigin) {
+		if parent != nil {
+			parent.lost = append(slices.Clip(parent.lost), new(historypb.Hole))
+			err = parent.connect(ctx)
+		}
+		if endsDescent(err) {
+			origin, parent, err = nil, nil, nil
+		}
+	}
 	if err != nil {
 		return a.unreadable(err)
 	} else if err := a.Foreign(ctx); err != nil {

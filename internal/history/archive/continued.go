@@ -37,10 +37,11 @@ func (a *Archive) lookForContinued(ctx context.Context) (continued []string, sto
 	return continued, false, err
 }
 
-// markSwept tells the lineages that an heir's horizon has emptied from those that are damaged.
-func (a *Archive) markSwept(ctx context.Context, all []Lineage) error {
+// markSwept tells the lineages that an heir's horizon has emptied from those that are damaged. One may still be read as far as
+// it inherits, so passed has each heir's ancestors whose ends it can no longer compare.
+func (a *Archive) markSwept(ctx context.Context, all []Lineage, passed map[string][]string) error {
 	for _, heir := range all {
-		if heir.Parent == "" || !slices.ContainsFunc(all, func(l Lineage) bool { return l.Problem != nil }) {
+		if heir.Parent == "" || len(passed[heir.ID]) == 0 && !slices.ContainsFunc(all, func(l Lineage) bool { return l.Problem != nil }) {
 			continue
 		}
 		kept, err := OpenLineage(a.location, heir.ID)
@@ -58,6 +59,8 @@ func (a *Archive) markSwept(ctx context.Context, all []Lineage) error {
 		for i, l := range all {
 			if slices.Contains(continued, l.ID) && (IsLoss(l.Problem) || errors.Is(l.Problem, ErrEmpty)) {
 				all[i].Leaf, all[i].Problem = false, fmt.Errorf("it goes on as %s, whose horizon has passed its beginning", heir.ID)
+			} else if slices.Contains(h.GetContinued(), l.ID) && slices.Contains(passed[heir.ID], l.ID) {
+				all[i].Leaf = false
 			}
 		}
 	}

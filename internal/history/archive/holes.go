@@ -47,9 +47,25 @@ func Remains(ctx context.Context, location, lineage string) (*historypb.Origin, 
 		return nil, err
 	}
 	defer a.Close()
-	if errors.Is(a.connect(ctx), ErrUnclaimed) {
-		a.lost = []*historypb.Hole{{}}
+	at, err := a.remains(ctx)
+	for holder := a; err != nil && holder != nil; _, holder = holder.descent() {
+		if endsDescent(holder.connect(ctx)) {
+			orphan, err := OpenLineage(location, a.lineage)
+			if err != nil {
+				return nil, err
+			}
+			defer orphan.Close()
+			orphan.lost = []*historypb.Hole{{}}
+			return orphan.remains(ctx)
+		}
 	}
+	return at, err
+}
+
+// endsDescent reports whether a lineage could not be read because its origin, or its whole archive, is lost.
+func endsDescent(err error) bool { return isGone(err) || errors.Is(err, errDamaged) }
+
+func (a *Archive) remains(ctx context.Context) (*historypb.Origin, error) {
 	for lane, lanes := model.ControlLane, 1; int(lane) < lanes; lane++ {
 		if err := a.acceptLosses(ctx, lane); err != nil {
 			return nil, err
@@ -78,8 +94,8 @@ func Remains(ctx context.Context, location, lineage string) (*historypb.Origin, 
 	return at, err
 }
 
-// IsOrigin reports whether an accepted loss is that of the lineage's origin, its oldest object. An empty hole stands for that.
-// The lineage is then read as one without a parent.
+// IsOrigin reports whether an accepted loss is that of an origin, the oldest object of the lineage or of an ancestor. An empty hole stands for that.
+// That lineage, or the heir of one that is wholly gone, is then read as one without a parent.
 func IsOrigin(lost *historypb.Hole) bool { return lost.To == 0 }
 
 // IsLoss reports whether a read failed for what an archive lacks, and would fail again.
@@ -93,7 +109,7 @@ func (a *Archive) acceptLosses(ctx context.Context, lane model.LaneID) error {
 		return err
 	}
 	lost, err := a.lostSegments(ctx, lane, listed.count, nil)
-	if !errors.As(err, new(lackError)) {
+	if err != nil && !errors.As(err, new(lackError)) {
 		return err
 	}
 	for _, h := range lost {
@@ -107,7 +123,38 @@ func (a *Archive) acceptLosses(ctx context.Context, lane model.LaneID) error {
 			}
 		}
 	}
-	return nil
+	return a.acceptDamage(ctx, lane, listed.count)
+}
+
+// acceptDamage counts as lost those of a lane's last segments that are damaged, back to the checkpoints from which a restore may go on.
+func (a *Archive) acceptDamage(ctx context.Context, lane model.LaneID, count uint64) error {
+	const soundCheckpoints = 3
+	holes, err := a.Holes(ctx, lane)
+	// The first segment after the horizon has a twin.
+	for passed := 0; err == nil && count > 0 && passed < soundCheckpoints && !holes.At(max(count, 2)-2).GetExpired(); count-- {
+		if holes.At(count-1) != nil {
+			continue
+		}
+		var segment *historypb.Summary
+		if segment, err = a.soundSummary(ctx, segmentID{lane, count - 1}); isUnsound(err) {
+			a.lost, passed, err = append(a.lost, &historypb.Hole{Lane: uint32(lane), From: count - 1, To: count}), 0, nil
+		} else if segment.GetEnd().GetCheckpointEpoch() > segment.GetStart().GetCheckpointEpoch() {
+			passed++
+		}
+	}
+	return err
+}
+
+func (a *Archive) soundSummary(ctx context.Context, id segmentID) (*historypb.Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	receipt, holder, err := a.receipt(ctx, id)
+	if err != nil {
+		return nil, err
+	} else if err := holder.verify(ctx, receipt); err != nil {
+		return nil, err
+	}
+	return a.Summary(ctx, id.lane, id.number)
 }
 
 // AcceptedLoss returns the end of the latest restore that has gone on without some of the control lane, though that may have expired since, or 0.

@@ -119,6 +119,7 @@ func (a *Archive) Lineages(ctx context.Context) ([]Lineage, error) {
 		}
 		all[i].Problem = err
 	}
+	passed := map[string][]string{}
 	for i, heir := range all {
 		// The count bounds a circle, which only objects that were moved by hand can make.
 		for at, left := slices.Index(ids, heir.Parent), len(all); at >= 0 && left > 0; at, left = slices.Index(ids, all[at].Parent), left-1 {
@@ -126,11 +127,13 @@ func (a *Archive) Lineages(ctx context.Context) ([]Lineage, error) {
 				ancestor.Leaf = false
 			} else if ancestor.Leaf && ancestor.Problem == nil && ancestor.Epoch <= heir.Epoch {
 				hash, err := readers[i](ancestor.Epoch)
-				ancestor.Leaf = err != nil || hash != ancestor.Hash
+				if ancestor.Leaf = err != nil || hash != ancestor.Hash; IsLoss(err) {
+					passed[heir.ID] = append(passed[heir.ID], ancestor.ID)
+				}
 			}
 		}
 	}
-	return all, a.markSwept(ctx, all)
+	return all, a.markSwept(ctx, all, passed)
 }
 
 func (a *Archive) describeEnd(ctx context.Context, at *historypb.Origin, l *Lineage) error {

@@ -21,7 +21,7 @@ func (a *Archive) find(ctx context.Context, lane model.LaneID, count uint64, rea
 	for back := uint64(0); ; back = 2*back + 1 {
 		number := high - min(back, (high-low)/2)
 		segment, err := a.Summary(ctx, lane, number)
-		if errors.Is(err, ErrMissing) {
+		if errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
 			if holes, _ := a.Holes(ctx, lane); holes.At(number) != nil {
 				if low, high, err = a.beside(ctx, holes.At(number), low, high, func(at *historypb.Position) bool { return reach(at) >= want }); err == nil {
 					continue

@@ -8,6 +8,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func (c cluster) change(job uint64, request *reprisev1.AmendJobRequest) {
@@ -96,4 +98,26 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 			wantHeld(c)
 		})
 	}
+}
+
+func TestAnUnshareOutlastsAmendmentsThatAreMadeWithoutTheArchive(t *testing.T) {
+	t.Parallel()
+	tier.RealClock(t)
+	knownbug.Fails(t, `are \[\] \[eve\]`)
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	job, putBack := w.Wait(w.Submit(large, &reprisev1.JobSpec{ReadableBy: []string{"eve"}})).Id, w.copyFolders()
+	w.change(job, &reprisev1.AmendJobRequest{Unshare: []string{"eve"}})
+	putBack()
+	w.Archive = ""
+	w.startAcceptingLoss(true)
+	for _, text := range []string{"once", "twice"} {
+		w.change(job, &reprisev1.AmendJobRequest{Tags: map[string]string{"tagged": text}})
+	}
+	w.Stop(w.Nodes()...)
+	w.Archive = w.objects.Location()
+	w.Start(w.Nodes()...)
+	w.secure()
+	w.wantMarks(map[uint64]string{job: "[] [] false"})
 }

@@ -1,6 +1,9 @@
 package horizon_test
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +20,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/test/knownbug"
+	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
@@ -260,5 +265,98 @@ func TestDamageAfterAnHeirsHorizonIsNotTakenForItsSweep(t *testing.T) {
 	w.must(archive.TakeHeirsHorizon(t.Context(), w.ArchiveLocation(), parent))
 	if _, _, err := archive.OpenAt(t.Context(), w.ArchiveLocation(), originOf(parent)); !archive.IsLoss(err) || len(w.keys("^lineage-"+parent+"/horizon/")) == 0 {
 		t.Errorf("the parent should have the record, and show its damage: %v", err)
+	}
+}
+
+func TestAnEmptiedParentThatStillReadsIsNoHistoryOfItsOwn(t *testing.T) {
+	t.Parallel()
+	old, w := newCluster(t), &world{keepLocal: time.Hour}
+	old.Start(old.Nodes()...)
+	old.archived()
+	old.Stop(old.Nodes()...)
+	w.found(t)
+	_, err := w.restoreFrom(old.ArchiveLocation(), false)
+	w.must(err)
+	w.Start(w.Nodes()...)
+	w.secure()
+	w.Stop(w.Nodes()...)
+	w.startAcceptingLoss(false)
+	w.secure()
+	w.moveTo(w.secure())
+	kept, _, err := archive.OpenAt(t.Context(), w.ArchiveLocation(), nil)
+	w.must(err)
+	w.must(kept.Close())
+}
+
+func TestAPartialRestoreDoesWithoutAnAncestorOrADamagedEnd(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Millisecond}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	w.secure()
+	w.letGo()
+	w.Stop(w.Nodes()...)
+	parent := "^lineage-" + w.lineageInFolders() + "/"
+	w.startAcceptingLoss(false)
+	heir, wantJob := w.lineageInFolders(), w.remember(w.Wait(w.tick(1, 1)).Id)
+	w.secure()
+	w.secure()
+	w.Stop(w.Nodes()...)
+	last := func(pattern string) []string { return []string{slices.Max(w.keys("^lineage-" + heir + pattern))} }
+	for name, harm := range map[string]struct{ lost, damaged []string }{
+		"the parent's origin": {lost: w.keys(parent + "origin"), damaged: last("/lane-0/.*receipt")},
+		"the parent":          {lost: w.keys(parent)},
+		"some bytes":          {damaged: append(w.keys(parent+"origin"), last("/lane-1/.*journal")...)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			objects, c := w.objects.Objects(), newCluster(t)
+			for _, key := range harm.lost {
+				delete(objects, key)
+			}
+			for _, key := range harm.damaged {
+				objects[key] = bytes.Repeat([]byte("?"), len(objects[key]))
+			}
+			harmed, release := store.NewMemory()
+			t.Cleanup(release)
+			harmed.SetObjects(objects)
+			for _, id := range c.nodes(model.Journal) {
+				end, err := restore.Node(t.Context(), restore.Options{
+					From: harmed.Location(), Lineage: heir, Archive: c.ArchiveLocation(), Setting: c.Archive, Topology: c.Topology(), Node: id, Dir: c.DataDir(id),
+					Cluster: c.ID, Copy: true, Partial: true,
+				})
+				if c.must(err); end.Losses == nil {
+					t.Fatal("the restore names no loss")
+				}
+			}
+			c.Start(c.Nodes()...)
+			wantJob(c)
+			c.archived()
+			c.awaitWhole()
+			c.move(false)
+		})
+	}
+}
+
+func TestARecoveryIsRepeatedThoughTheHorizonHasPassedItsCatalog(t *testing.T) {
+	t.Parallel()
+	tier.RealClock(t)
+	knownbug.Fails(t, "only a later lineage has its catalog")
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	w.secure()
+	within := w.secure()
+	w.secure()
+	w.Stop(w.Nodes()...)
+	parent := w.lineageInFolders()
+	w.startAcceptingLoss(false)
+	w.secure()
+	w.moveTo(within)
+	w.wipe(w.Nodes()...)
+	for _, key := range w.keys("^lineage-" + parent + "/tables-0/") { // in case it has made one since that horizon
+		w.must(w.objects.Delete(t.Context(), key))
+	}
+	if err := w.refusal(false, parent); !errors.Is(err, context.DeadlineExceeded) {
+		t.Error(err)
 	}
 }

@@ -163,7 +163,7 @@ func (l *Losses) String() string {
 		fmt.Fprintf(&text, "The jobs %v have lost history from before the horizon. Logs and replays that need it fail.\n", l.Pasts)
 	}
 	if l.Origin {
-		text.WriteString("The lineage has lost its origin. If a recovery or a restore began it, the history before that is left out.\n")
+		text.WriteString("The lineage or an ancestor has lost its origin. If a recovery or a restore began that one, the history before that is left out.\n")
 	}
 	if l.JobsThrough > 0 {
 		fmt.Fprintf(&text, "Some of the jobs up to %d, and their faults, may be missing from lists.\n", l.JobsThrough)

@@ -58,10 +58,28 @@ func (a *Archive) markSwept(ctx context.Context, all []Lineage, passed map[strin
 		}
 		for i, l := range all {
 			if slices.Contains(continued, l.ID) && (IsLoss(l.Problem) || errors.Is(l.Problem, ErrEmpty)) {
-				all[i].Leaf, all[i].Problem = false, fmt.Errorf("it goes on as %s, whose horizon has passed its beginning", heir.ID)
+				all[i].Leaf, all[i].Problem = false, fmt.Errorf("it goes on as %s, %w", heir.ID, errHeirsHorizon)
 			} else if slices.Contains(h.GetContinued(), l.ID) && slices.Contains(passed[heir.ID], l.ID) {
 				all[i].Leaf = false
 			}
+		}
+	}
+	return nil
+}
+
+var errHeirsHorizon = errors.New("whose horizon has passed its beginning")
+
+// SweptByHeir returns an error that names the lineage to restore in place of another, or nil if it knows of none.
+func SweptByHeir(ctx context.Context, location, lineage string) error {
+	a, err := Open(location)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	all, _ := a.Lineages(ctx) // The caller has an error to report.
+	for _, l := range all {
+		if l.ID == lineage && errors.Is(l.Problem, errHeirsHorizon) {
+			return fmt.Errorf("lineage %s cannot be restored by itself: %w; restore that one, which has all that is kept of both", lineage, l.Problem)
 		}
 	}
 	return nil

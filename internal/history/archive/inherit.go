@@ -80,6 +80,22 @@ func (a *Archive) CopyInherited(ctx context.Context, check func(copied *Archive)
 	return a.mark(ctx, a.key(inheritedKey))
 }
 
+// mendInherited marks again the copies that were marked as whole when they were opened, unless they lie in another's archive.
+func (a *Archive) mendInherited(ctx context.Context) error {
+	for holder := a; holder != nil && (holder.location == a.location || holder.isCopy); _, holder = holder.descent() {
+		if origin, parent := holder.descent(); parent == nil || !parent.isCopy || origin.Archive == "" {
+			continue
+		} else if err := holder.has(ctx, holder.key(inheritedKey)); !errors.Is(err, ErrMissing) {
+			continue
+		} else if err := a.TakesFiles(ctx); err != nil {
+			return err
+		} else if err := holder.mark(ctx, holder.key(inheritedKey)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *Archive) mark(ctx context.Context, key string) error {
 	return a.createMessage(ctx, key, wrapperspb.Bool(true), new(wrapperspb.BoolValue))
 }

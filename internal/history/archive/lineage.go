@@ -79,13 +79,13 @@ func (l Lineage) String() string {
 	return fmt.Sprintf("%s: through epoch %d, at %s", text, l.Epoch, l.Time.UTC().Format(time.RFC3339))
 }
 
-// lineageIDs lists the lineages that have begun in the archive.
+// lineageIDs lists the lineages that have begun in the archive. Of the root, a sweep may leave only the notes of its end.
 func (a *Archive) lineageIDs(ctx context.Context) (ids []string, _ error) {
 	names, err := a.list(ctx, "")
 	for _, name := range names {
 		if id, found := strings.CutPrefix(name, lineagePrefix); found && isDrawn(id) {
 			ids = append(ids, id)
-		} else if (name == originKey || strings.HasPrefix(name, "lane-")) && !slices.Contains(ids, Root) {
+		} else if (name == originKey || strings.HasPrefix(name, "lane-") || name == endPrefix+"0") && !slices.Contains(ids, Root) {
 			ids = append(ids, Root)
 		}
 	}

@@ -45,3 +45,13 @@ func TestAnArchiveThatHasTakenThePlaceOfItsParentSaysSo(t *testing.T) {
 		t.Errorf("once another folder is there, a read gives %v", err)
 	}
 }
+
+func TestARootLineageHasBegunThoughASweepHasEmptiedIt(t *testing.T) {
+	a := mustOpen(t, t.TempDir())
+	if err := a.noteEnd(t.Context(), 0, segmentID{}.stem()+receiptSuffix); err != nil {
+		t.Fatal(err)
+	}
+	if ids, err := a.lineageIDs(t.Context()); len(ids) != 1 || ids[0] != Root {
+		t.Errorf("the lineages are %q: %v", ids, err)
+	}
+}

@@ -58,7 +58,9 @@ func (a *Archiver) takeStock(ctx context.Context) error {
 		lost, err = a.Archive.lostSegments(ctx, a.Index.Lane, a.segments.Load(), nil)
 	}
 	if err == nil && a.Index.Lane == model.ControlLane {
-		err = a.Archive.checkPasts(ctx)
+		if err = a.Archive.checkPasts(ctx); err == nil {
+			err = a.Archive.mendInherited(ctx)
+		}
 	}
 	// Archiving reports an archive that is down or not mounted, but it may be waiting for one that hangs.
 	if errors.Is(err, ErrHung) {

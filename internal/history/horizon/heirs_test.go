@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/test/knownbug"
 	"github.com/reprise-grid/reprise/test/tier"
 )
@@ -70,6 +71,12 @@ func TestARestoredClusterNeedsNoOtherArchive(t *testing.T) {
 	c.Start(c.Nodes()...)
 	c.move(false)
 	c.awaitNone("inherited/*/lane-*/*", "inherited/*/inherited/*/lane-*/*")
+	mark := filepath.Join(c.ArchivePrefix(), "inherited-whole")
+	c.must(os.Remove(mark))
+	historytest.Eventually(t, "the copy to be marked again", func() bool {
+		_, err := os.Stat(mark)
+		return err == nil
+	})
 	wantRunning(c)
 	c.wantFile(script, hashes[0], "data")
 }
@@ -261,6 +268,11 @@ func TestDamageAfterAnHeirsHorizonIsNotTakenForItsSweep(t *testing.T) {
 	w.secure()
 	w.moveTo(within)
 	w.Stop(w.Nodes()...)
+	c := newCluster(t)
+	_, err := restore.Node(t.Context(), restore.Options{From: w.ArchiveLocation(), Lineage: parent, Archive: c.ArchiveLocation(), Topology: c.Topology(), Node: c.Nodes()[0], Dir: t.TempDir()})
+	if !strings.Contains(fmt.Sprint(err), "it goes on as "+w.lineageInFolders()) {
+		t.Errorf("a restore of the parent: %v", err)
+	}
 	w.must(w.objects.Delete(t.Context(), w.keys("^lineage-" + parent + "/lane-1/.*receipt")[1]))
 	w.must(archive.TakeHeirsHorizon(t.Context(), w.ArchiveLocation(), parent))
 	if _, _, err := archive.OpenAt(t.Context(), w.ArchiveLocation(), originOf(parent)); !archive.IsLoss(err) || len(w.keys("^lineage-"+parent+"/horizon/")) == 0 {

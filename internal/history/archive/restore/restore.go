@@ -236,6 +236,9 @@ func (o Options) open(ctx context.Context, seen *historypb.Origin) (*source, err
 		return salvage(ctx, o.From, o.Lineage, o.FS)
 	}
 	from, err := openSource(ctx, o.From, cmp.Or(seen, &historypb.Origin{Lineage: o.Lineage}), o.FS)
+	if archive.IsLoss(err) || errors.Is(err, archive.ErrEmpty) {
+		err = cmp.Or(archive.SweptByHeir(ctx, o.From, o.Lineage), err)
+	}
 	return from, suggestPartial(err, o.Partial)
 }
 

@@ -142,14 +142,29 @@ def test_a_command_that_keeps_losing_its_shots_to_moves_is_given_up(client, admi
     assert batch.result(60)[0].error == "revoked"
 
 
-def test_a_session_that_may_move_leaves_a_device_that_fails_between_two_turns(client, admin, fail, request):
+def cut_command(client, admin, request):
+    """Starts a command that takes many turns of a session that may move, and returns it with its device."""
     for provider in ("alpha", "beta"):
         admin.tune(provider, shot_s=0.001)
         request.addfinalizer(lambda provider=provider: admin.tune(provider, shot_s=0.000002))
     session = client.session(seconds=1, move=True)
     request.addfinalizer(session.cancel)
     batch = session.submit([BELL], shots=100_000, stream=True)
-    device = eventually(lambda: next((each.device for each in session.job.commands() if each.streamed), None))
+    return batch, eventually(lambda: next((each.device for each in session.job.commands() if each.streamed), None))
+
+
+@pytest.mark.known_bug("TimeoutError")
+def test_a_session_that_may_move_leaves_a_device_that_is_booked_for_long(client, admin, request):
+    batch, device = cut_command(client, admin, request)
+    with client.book(device, 600) as rival:
+        rival.run(BELL, timeout=60)
+        for provider in ("alpha", "beta"):
+            admin.tune(provider, shot_s=0.000002)
+        assert batch.result(8)[0].ok
+
+
+def test_a_session_that_may_move_leaves_a_device_that_fails_between_two_turns(client, admin, fail, request):
+    batch, device = cut_command(client, admin, request)
     with client.book(device, 600) as rival:
         rival.run(BELL, timeout=60)
         fail(device)

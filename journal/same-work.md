@@ -22,7 +22,7 @@ A resume compares no files or environment variables, since a step is where a scr
 `changes.py` compares the script's variables, lists, dicts and objects slot by slot. It keeps a step's changes only if they are new plain data that nothing else holds, and if undoing them gives the first hashes back.
 `traces.py` sees what no hash shows: which objects are one, caches, open files and libraries' settings.
 
-**Reprise changes a user's file only to repeat a skipped step's recorded write.**
+**Reprise changes a user's file only to repeat a skipped step's recorded write, or to drop a finished step's second one.**
 `writes.py` follows a step's files by audit hooks. For a file that is not as a skipped step left it:
 
 | The file | The resume |
@@ -33,6 +33,21 @@ A resume compares no files or environment variables, since a step is where a scr
 | Is anything else | Runs the step again, and drops an addition that the file already had, byte for byte |
 
 Lines that a step logged or printed into a file are added unless the file has them from an earlier start.
+A step that runs again, and changes its variables as before, leaves a file as it found it, if all the new bytes went through its own handles.
+
+## Changes that come twice
+
+**A resume stops before it uses a file to which the job has made one change twice.** `repeats.py` decides that, and changes no file.
+Each step, and the code outside steps, logs a mark of what it found in a file when it first builds on that. A strand is *behind* while its record has later requests.
+
+| A resume | Counts as a repeat if the file has moved on from the mark, and | It stops |
+|---|---|---|
+| Appends | The strand is behind, or the file has those bytes, or the script has looked at nothing that the job left | When the file is read, saved or named to a program, also in a later start |
+| Reads and rewrites | The strand is behind, and the content changes | Before its next request, once the file is closed |
+| Reads after a skipped step | A later step has marked it | At once |
+
+A mark before an addition waits for the journal, which costs one round trip for each step and file. Runners start in a new folder, and log none.
+Unseen are files outside the script's folders, hidden ones, what other programs and compiled code read or update, and a doubled file's copy or renamed folder. An update after the last request [cannot be judged](limits.md#a-counter-and-a-checkpoint).
 
 ## Seeds
 
@@ -43,7 +58,7 @@ A pool's tasks are seeded likewise, from the state in which the worker first had
 
 - **Taking back the job's changes of files before a resume.** It was built, and dropped before any release: it [lost files](bugs/a-resume-deleted-a-files-only-copy.md) and [others' writes](bugs/a-resume-destroyed-another-jobs-writes.md).
   Nothing shows for sure whose a change is, and some cannot be taken back, so it left [a folder that had never existed](bugs/a-resume-took-back-results-but-not-their-marks.md). A doubled row can be mended, and a lost file cannot.
-- **Stopping when a step that runs again writes other bytes.** So does one that logs the time, or sets a key in a table, and those resume rightly.
+- **Stopping at a repeated addition.** Every script with a log makes one, and few read it.
 - **Noting each generator as it is made.** NumPy's take no weak references, and a step could not tell its own draws from another thread's.
 - **Taking the recorded result of a step whose variables differ.** It may depend on them. Only variables that it just prints or logs are passed over. A step that uses a run's `uuid4` otherwise, and returns a timing, stops a resume once that is emitted.
 - **Skipping a step without its changes.** Every later step would then differ from its record, and new ones would compute from the stale value.

@@ -67,6 +67,7 @@ const (
 	opHelped  = "helped"
 	opGiven   = "given"
 	opOrigin  = "origin"
+	opFile    = "file"
 )
 
 // maxNotes bounds the reasons that are shown for computing steps again.
@@ -125,6 +126,8 @@ type host struct {
 	inputs   *inputs
 	uses     uses
 	moving   *semaphore.Weighted
+	// marks is nil unless the script's files outlast it.
+	marks *marks
 	// greet gets the script's environment.
 	greet func(record.Environment)
 	// changed says that the program is not the recorded one, so that its steps and emitted values are its own.
@@ -218,7 +221,7 @@ func (h *host) setting() any {
 	return map[string]any{
 		"seed": record.SeedOf(job), "job": jsonOf(begun), "format": h.record.Manifest.Format,
 		"compares_needs": h.record.Manifest.ComparesNeeds, "off": h.record.Manifest.Off, "resumes": len(h.record.Entries) > 0, "reruns": h.act == nil,
-		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1,
+		"helps": h.share != nil, "watches_inputs": h.inputs != nil && len(h.inputs.hashes) > 1, "marks": h.marks.setting(),
 	}
 }
 
@@ -298,6 +301,9 @@ func (h *host) respond(ctx context.Context, asked *request) (given response, err
 		return response{Answer: encode(h.record.Manifest.Given)}, nil
 	case opOrigin:
 		return response{Answer: encode(h.originOf(asked.Name))}, nil
+	case opFile:
+		answer, err := h.marks.answer(ctx, asked, h.uses.innermost(asked.Strand))
+		return response{Answer: encode(answer)}, err
 	case opHelped:
 		return given, errHelped
 	}
@@ -351,6 +357,9 @@ func (h *host) answer(ctx context.Context, asked *request) ([]byte, error) {
 	found, err := h.recorded(ctx, asked)
 	if err != nil {
 		return nil, err
+	}
+	if asked.Op == record.OpStep {
+		h.marks.reach(asked.Name, found != nil)
 	}
 	if found == nil {
 		h.playback.advance(asked)

@@ -243,6 +243,14 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 	if !found {
 		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", at.folder)
 	}
+	if !in.options.Sandbox {
+		h.marks = newMarks(h.record, h.playback, in.link)
+		defer func() {
+			if paths := h.marks.stillDoubled(); len(paths) > 0 {
+				in.options.note("Code that ran again has appended a second time to %.1000s.", strings.Join(paths, ", "))
+			}
+		}()
+	}
 	end, err = h.run(ctx, in.python, &b.Manifest, at)
 	if err == nil && len(h.record.Environments) > 0 && strings.HasPrefix(end.Error, "FileNotFoundError") {
 		err = at.missesFile(h.record.Environments[0], end.Error)

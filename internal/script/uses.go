@@ -3,6 +3,8 @@ package script
 import (
 	"encoding/json"
 	"sync"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // maxUsesBytes bounds what is held for all of a script's steps. Further uses go unseen, as those of compiled code do.
@@ -31,6 +33,18 @@ func (u *uses) add(strand string, use json.RawMessage) {
 			u.byStep[step], u.bytes = append(earlier, use), u.bytes+len(use)+requestOverhead
 		}
 	}
+}
+
+// innermost returns the running step that a strand is within, or else the main strand.
+func (u *uses) innermost(strand string) string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, step := range lineage(strand) {
+		if _, runs := u.byStep[step]; runs {
+			return step
+		}
+	}
+	return record.MainStrand
 }
 
 func (u *uses) end(step string) []json.RawMessage {

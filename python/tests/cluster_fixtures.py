@@ -14,12 +14,17 @@ import reprise
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory):
+def binary(tmp_path_factory):
     if not (binary := os.environ.get("REPRISE_BINARY")):
         binary = tmp_path_factory.mktemp("bin") / "reprise"
         subprocess.run(["go", "build", "-o", binary, "./cmd/reprise"], cwd=ROOT, check=True)
+    return Path(binary).resolve()
+
+
+@pytest.fixture(scope="session")
+def cluster(binary, tmp_path_factory):
     # Every test then also checks a cluster folder with a space and non-ASCII letters in its name.
-    cluster = Cluster(Path(binary).resolve(), tmp_path_factory.mktemp("cluster") / "größe 格子")
+    cluster = Cluster(binary, tmp_path_factory.mktemp("cluster") / "größe 格子")
     yield cluster
     cluster.stop()
 

@@ -10,7 +10,7 @@ from concurrent import futures
 import numpy as np
 import reprise
 import logging, settings
-logging.basicConfig(filename="run.log", filemode="w")
+logging.basicConfig(filename="run.log")
 WORKERS, START, found = int(os.getenv("WORKERS", "2")), time.time(), {{}}
 rng, own, sequence = np.random.default_rng({seed}), random.Random({seed}), np.random.SeedSequence({seed})
 if {seed}: random.seed({seed}), np.random.seed({seed}), settings.rng.seed({seed})
@@ -44,8 +44,6 @@ session = reprise.connect().session("dial/dial")
 def measure(x): return session.run({{"step": x}}, shots=1).value["phases"][0]
 pathlib.Path("rows.csv").write_text("n\\n")
 os.makedirs("out", exist_ok=True), pathlib.Path("out/all.json").write_text("[]")
-pathlib.Path("grown.csv").write_text(""), pathlib.Path("part.csv").write_text("")
-for each in pathlib.Path("out").glob("once *"): each.unlink()
 log = open("log.txt", "w")
 def note(name, value):
     found[name] = text = repr(value)

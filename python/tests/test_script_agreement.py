@@ -20,6 +20,8 @@ from script_idioms import FILES, compose
 from script_runs import finished, logged
 
 SEEDS = range(*map(int, os.environ.get("SCRIPT_SEEDS", "0:4").split(":")))
+# A script builds on these without making them anew, so a resume in a used folder may stop for them.
+SPOILED = re.compile(r"/(run.log|grown.csv|part.csv|out/part . .) is not as an unbroken run")
 
 
 def lines_of(text):
@@ -87,14 +89,18 @@ class Trial:
         host.communicate(timeout=PATIENCE_S)
 
     def run_broken(self):
-        host = self.begin(folder := self.place())
+        host, used = self.begin(folder := self.place()), set()
         job = self.grid.operator.job(int(re.match(r"Job (\d+)", host.stderr.readline())[1]))
         try:
             for _ in range(self.chance.randint(1, 2)):
                 self.kill(host)
+                used.add(folder)
                 folder = self.chance.choice([folder, self.place(files=False)])
                 host = self.start(folder, "--resume", job.id)
-            got = self.outcome(run := finished(host))
+            if SPOILED.search((run := finished(host)).stderr) and folder in used:
+                print(f"{self.folder.name} stops: {SPOILED.search(run.stderr)[0]}")
+                run = finished(self.start(self.place(), "--resume", job.id))
+            got = self.outcome(run)
         finally:
             job.cancel()
         if not run.lines:  # It had ended before the kill.
@@ -113,7 +119,7 @@ class Trial:
         assert lines_of("\n".join(lines)) == self.wanted["screen"]
 
 
-def test_scripts_agree_however_they_run(cluster, tmp_path):
+def test_scripts_agree_however_they_run(binary, tmp_path):
     failures = {}
 
     def attempt(part, seeds):
@@ -125,7 +131,7 @@ def test_scripts_agree_however_they_run(cluster, tmp_path):
                 print(failures[seed])
 
     with ExitStack() as cleanup:
-        grid = Cluster(cluster.binary, tmp_path / "grid", runners=1)
+        grid = Cluster(binary, tmp_path / "grid", runners=1)
         cleanup.callback(grid.stop)
         device = Provider(grid, "dial", tmp_path)
         cleanup.callback(device.stop)

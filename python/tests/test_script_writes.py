@@ -1,9 +1,16 @@
-"""A resume changes a file only to repeat what a skipped step wrote."""
+"""A resume takes back no earlier change of a file, and stops before it uses one that it has made twice."""
+
+import shutil
 
 import pytest
 
 HEAD = """
-import logging, multiprocessing, numpy as np, subprocess, time
+import json, logging, multiprocessing, numpy as np, sqlite3, subprocess, time
+def get(name="old"): return json.load(open(name))
+def put(value, name="old"): pathlib.Path(name).write_text(json.dumps(value))
+def sql(text):
+    with sqlite3.connect("db") as db:
+        return db.execute("create table if not exists t(n unique)").execute(text).fetchall()
 def add(row, name="rows"):
     with open(name, "a") as file: print(row, file=file)
 def rows(): return open("rows").read().split()
@@ -15,7 +22,7 @@ def total(n, stops):
     stops and stop()
 """
 CASES = {
-    "rows between steps": ("for n in 'ab': row(n), add(len(rows()))\nstop(), stop(2); print(*rows())", "a 1 b 3"),
+    "rows between steps": ("for n in 'ab': row(n), add(len(rows()))\nstop(); print(*rows())", "a 1 b 3"),
     "a file from before": ("add(1, 'old'), row(2, 'old'), stop(); print(*open('old').read().split())", "0 1 2"),
     "an open file": (
         "with open('rows', 'a', 1) as file: print(1, file=file), row(2), print(3, file=file), stop()\nprint(*rows())",
@@ -24,7 +31,7 @@ CASES = {
     "an unfinished step": ("row(1), reprise.step(lambda: [add(2), stop()])(); print(*rows())", "1 2"),
     "a large file's second step": ("[total(n, n == 2) for n in (1, 2, 4)]; print(np.load('sum.npy')[0])", "7.0"),
     "a large file's third step": ("[total(n, n == 4) for n in (1, 2, 4)]; print(np.load('sum.npy')[0])", "7.0"),
-    "a counter": ("n = int(open('old').read()); open('old', 'w').write(str(n + 1)); stop(), stop(2); print(n)", "0"),
+    "a counter": ("n = int(open('old').read()); open('old', 'w').write(str(n + 1)); stop(); print(n)", "0"),
     "a moved file": ("os.rename('old', 'rows'), stop(); print(*rows())", "0"),
     "a new folder": ("os.mkdir('out'), open('out/a', 'x').close(), stop(); print(*os.listdir())", "main.py old out"),
     "work that a file stands for": ("os.path.exists('rows') or [reprise.now(), add(1)]; stop(); print(*rows())", "1"),
@@ -61,33 +68,92 @@ CASES = {
     ),
     "a pool's rows": ("multiprocessing.Pool(2).map(add, [1] * 9), stop(); print(len(rows()))", "9"),
     "a step's pool": ("reprise.step(lambda: multiprocessing.Pool(2).map(add, [1]))(), stop(); print(*rows())", "1"),
+    "timed rows of steps that fill an array": (
+        "def point(n): found[n] = n + 1; add(os.path.exists('rows') and time.time())\n"
+        "found = np.zeros(3); [(n == 2 and stop(), reprise.step(point)(n)) for n in range(3)]; print(len(rows()))",
+        "3",
+    ),
+    "a sum of steps that fill an array": (
+        "def point(n): found[n] = n + 1; put(get() + n + 1)\n"
+        "found = np.zeros(4); [(n == 3 and stop(), reprise.step(point)(n)) for n in range(4)]; print(get())",
+        "10",
+    ),
+    "a cut-off step's rows": ("reprise.step(lambda: [add(time.time()), crash()])(); print(len(rows()))", "1"),
+    "rows beside a folder": ("os.makedirs('d', exist_ok=True), add(time.time()), crash(); print(len(rows()))", "1"),
+    "rows under a header": ("os.path.exists('rows') or add('n'), add(1), crash(); print(*rows())", "n 1"),
+    "a look between steps": ("seen = [row(n) or len(rows()) for n in 'ab']; crash(); print(*seen)", "1 2"),
+    "a saved file": ("add(1), stop(), reprise.save('rows'); print('saved')", "saved"),
+    "a renamed file": ("add(1, 'part'), stop(), os.rename('part', 'rows'); print(*rows())", "1"),
+    "a program's rows": ("os.system('echo 1 >> rows'), stop(), os.system('cat rows')", "1"),
+    "a program's output": ("subprocess.run(['echo', '1'], stdout=open('rows', 'a')), stop(); print(*rows())", "1"),
+    "an array's bytes": ("np.ones(1).tofile(open('rows', 'ab')), stop(); print(*np.fromfile('rows'))", "1.0"),
+    "one handle for both": ("f = open('rows', 'a+', 1); print(1, file=f), stop(), f.seek(0); print(len([*f]))", "1"),
+    "a replaced counter": ("put(get() + 1, 'new'), os.replace('new', 'old'), stop(); print(get())", "1"),
+    "a database's rows": ("sql('insert into t values (null)'), stop(); print(len(sql('select * from t')))", "1"),
+    "a database's keys": ("sql('replace into t values (1)'), stop(); print(len(sql('select * from t')))", "1"),
+    "a log": ("logging.basicConfig(filename='log'), logging.error(1), stop(), logging.error(2); print('end')", "end"),
+    "a cache": (
+        "for n in 'abc': put((get('c') if os.path.exists('c') else {}) | {n: 1}, 'c'), stop(n)\nprint(*get('c'))",
+        "a b c",
+    ),
+    "a note of progress": ("for n in (1, 2, 3): get(), put(n), stop(n)\nprint(get())", "3"),
+    "a checkpoint": ("reprise.now()\nfor n in range(get(), 3): put(n + 1), crash(n)\nstop(); print(get())", "3"),
+    "a step's checkpoint and rows": (
+        "reprise.step(lambda: [(add(n), put(n + 1), reprise.emit('n', n), crash(n)) for n in range(get(), 3)])()\n"
+        "print(*rows())",
+        "0 1 2",
+    ),
+    "rows that say what is done": (
+        "for n in 'abc': os.path.exists('rows') and n in rows() or add(n), crash(n)\nprint(*rows())",
+        "a b c",
+    ),
+    "a counter after the last request": ("put(get() + 1), crash(); print(get())", "1"),
 }
-# Code that runs again finds the files as they were at the crash.
+# Each has the file for which a resume in place stops.
+STOPS = dict.fromkeys(["a large file's second step", "a large file's third step"], "sum.npy")
+STOPS |= {"a database's rows": "db", "a moved file": "old", "a new folder": "out"}
+STOPS |= dict.fromkeys(
+    ["a file from before", "a counter", "an update of a step that runs again", "a replaced counter"], "old"
+)
+STOPS |= dict.fromkeys(["rows between steps", "an open file", "an unfinished step", "a pool's rows"], "rows")
+STOPS |= dict.fromkeys(["a timed row of a step that runs again", "a cut-off step's rows", "a saved file"], "rows")
+STOPS |= dict.fromkeys(
+    ["rows beside a folder", "rows under a header", "a look between steps", "a program's output"], "rows"
+)
+STOPS |= dict.fromkeys(["a renamed file", "a program's rows", "an array's bytes", "one handle for both"], "rows")
 KNOWN = {
-    "rows between steps": "'a 1 b 3 ",
-    "a file from before": "'0 1 2 1'",
-    "an open file": "'1 2 3 1 3'",
-    "an unfinished step": "'1 2 2'",
-    "a large file's second step": "the resume gives",
-    "a large file's third step": "'11.0'",
-    "a counter": "'2'",
-    "a moved file": "FileNotFoundError",
-    "a new folder": "FileExistsError",
     "work that a file stands for": "its record",
-    "a pool's rows": "'18'",
-    "a timed row of a step that runs again": "'2'",
-    "an update of a step that runs again": "'2'",
+    "a counter after the last request": "'2'",
 }
 
 
 @pytest.mark.parametrize(
     "case", [pytest.param(each, marks=pytest.mark.known_bug(KNOWN[each])) if each in KNOWN else each for each in CASES]
 )
-def test_a_resume_in_place_gives_what_an_unbroken_run_would(scripts, case):
+def test_a_resume_in_place_gives_what_an_unbroken_run_would(scripts, tmp_path, case):
     source, wanted = CASES[case]
     (scripts.folder / "old").write_text("0\n")
-    _, *_, last = scripts.to_the_end(HEAD + source)
+    scripts.write(HEAD + source)
+    fresh = shutil.copytree(scripts.folder, tmp_path / "fresh")
+
+    def go_on(folder=None):
+        while "signal 9" in (run := scripts.resume(job, folder)).report["error"]:
+            pass
+        return run
+
+    job = scripts.run(HEAD + source).job
+    last = go_on()
+    if case in STOPS:
+        for run in [last] if case == "a renamed file" else [last, go_on()]:  # That one would be made anew.
+            assert run.state == "interrupted" and f"/{STOPS[case]} is not as an unbroken run" in run.stderr, run
+        last = go_on(fresh)
+    assert last.state == "succeeded", last.stderr
     assert last.lines == [wanted], f"the resume gives {last.lines}"
+
+
+def test_a_resume_names_a_file_that_it_has_doubled(scripts):
+    _, last = scripts.to_the_end(HEAD + "add(1), stop()")
+    assert f"appended a second time to {scripts.folder}/rows." in last.stderr
 
 
 def test_a_file_with_anothers_rows_stays(scripts):
@@ -159,9 +225,12 @@ print(*(open("table").read() + open("log").read()).split(), len(rows()), len(os.
 """
 
 
-@pytest.mark.parametrize("moves", [pytest.param(False, marks=pytest.mark.known_bug("'0 1 2 3 4 5 1 2 4 2 5 ")), True])
+@pytest.mark.parametrize("moves", [False, True])
 def test_a_resume_has_what_steps_printed_logged_and_wrote_in_compiled_code(scripts, tmp_path, moves):
     last = scripts.resume(scripts.run(HEAD + UNNAMED).job, folder=tmp_path if moves else None)
+    if not moves:
+        assert "/log is not as an unbroken run" in last.stderr
+        last = scripts.resume(last.job, folder=tmp_path)
     assert last.lines == ["0 1 2 3 4 5 1 2 4 5 4 4 4"], last.stderr
 
 
@@ -175,3 +244,24 @@ def test_a_moved_job_has_a_file_that_was_written_under_a_temporary_name(scripts,
         write(), client.devices(), crash(), print(open("rows").read())
     """)
     assert scripts.resume(first.job, folder=tmp_path).lines == ["1"]
+
+
+@pytest.mark.known_bug("'False'")
+def test_a_moved_job_has_what_any_compiled_code_wrote_in_a_step(scripts, tmp_path):
+    first = scripts.run("""
+        import ctypes
+        @reprise.step
+        def write(): os.close(ctypes.CDLL(None).creat(b"out", 0o644))
+        write(), client.devices(), crash(), print(os.path.exists("out"))
+    """)
+    assert scripts.resume(first.job, folder=tmp_path).lines == ["True"]
+
+
+@pytest.mark.known_bug("raw is not as an unbroken run")
+def test_a_resume_passes_a_step_whose_large_source_is_gone_and_whose_output_was_renamed(scripts):
+    (scripts.folder / "raw").write_text("a" * 2_000_000)
+    scripts.to_the_end("""
+        @reprise.step
+        def convert(): pathlib.Path("new").write_text(open("raw").read().upper()), os.remove("raw")
+        convert(), os.rename("new", "done"), client.devices(), crash()
+    """)

@@ -30,12 +30,29 @@ const (
 	StateName       = Prefix + "state"       // a State
 	EnvironmentName = Prefix + "environment" // an Environment
 	EntryName       = Prefix + "entry"       // an Entry
+	MarkName        = Prefix + "mark"        // a Mark
 	OutputName      = Prefix + "output"      // a Line
 	EndName         = Prefix + "end"         // an End
 )
 
 // Kinds are the kinds of log record that a Record is built from.
 var Kinds = []string{"telemetry", "sent"}
+
+// Mark says what a step, or the code outside steps, found in a file when it first built on that.
+type Mark struct {
+	Kind   string `json:"kind"`
+	Strand string `json:"strand,omitempty"`
+	File   string `json:"file"`
+	Size   int64  `json:"size"`
+	State  string `json:"state,omitempty"`
+}
+
+// These are the kinds of Mark that the host tells apart.
+const (
+	Appends = "appends"
+	// Doubled has a whole path, and the offset from which that has additions a second time. An offset of 0 ends it.
+	Doubled = "doubled"
+)
 
 // Manifest says what runs.
 type Manifest struct {

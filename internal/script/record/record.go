@@ -20,6 +20,7 @@ type Record struct {
 	Environments []Environment
 	Entries      []Entry
 	Output       []Line
+	Marks        []Mark
 	// Arrivals has a hash for each time that a helper came to its share.
 	Arrivals []string
 	// End is nil unless the script has ended.
@@ -125,6 +126,8 @@ func (r *Record) addTelemetry(name string, value *reprisev1.Payload) error {
 		return err
 	case OutputName:
 		return appendJSON(&r.Output, text)
+	case MarkName:
+		return appendJSON(&r.Marks, text)
 	case EndName:
 		return json.Unmarshal(text, &r.End)
 	case ArrivalName:

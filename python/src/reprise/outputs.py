@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
+from ._script.versions import descriptors_of
 from ._wire import Json, decode_payload, encode_json
 
 
@@ -88,12 +89,7 @@ def _copy_whole(source: Any, file: IO[bytes]) -> str:
 
 def flush_writers(path: Path) -> None:
     """Writes out what this process's open files still hold for a path."""
-    wanted, descriptors = path.stat(), set()
-    with suppress(OSError):
-        for each in list(Path("/dev/fd").iterdir()):
-            with suppress(OSError):
-                if os.path.samestat(os.fstat(int(each.name)), wanted):
-                    descriptors.add(int(each.name))
+    descriptors = descriptors_of(path)
     for held in gc.get_objects() if descriptors else ():
         if type(held) in (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom):
             with suppress(ValueError, AttributeError):  # It is closed, or has no descriptor.

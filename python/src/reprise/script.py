@@ -11,7 +11,7 @@ from types import FunctionType
 from typing import Any, ParamSpec, TypeVar, cast
 
 from ._amending import Tags, tagging
-from ._script import host, mapping, moves, steps
+from ._script import host, mapping, moves, repeats, steps
 from ._script.strands import MAIN, here
 from ._wire import MAX_PAYLOAD_BYTES, Seconds, decode_payload, encode_json, seconds_of
 from .outputs import drafted, flush_writers, write_value
@@ -109,6 +109,8 @@ def save(name: str | os.PathLike[str], value: object = ...) -> None:
         with source.open("rb") if source else tempfile.TemporaryFile() as file:
             kind, strand = "bytes" if source else write_value(value, file, whole=host.FORMAT >= 3), host.strand()
             file.flush()
+            repeats.settle()
+            repeats.insist()
             host.ask("save", name, (f"{strand.name}/save", strand.next("save")), name=name, body=kind, file=file)
     elif not source or source.resolve() != Path(name).resolve():
         Path(name).parent.mkdir(parents=True, exist_ok=True)

@@ -7,9 +7,11 @@ import sys
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+from . import repeats
 from .hooks import wrap
 from .versions import homes_of, version_of
 
@@ -48,16 +50,29 @@ def install(take: Callable[[Path, memoryview, bool], None]) -> None:
             return file
         path = Path(os.path.abspath(os.fsdecode(raw.name)))  # noqa: PTH100
         # With an opener, as for a temporary file, the name may be another file's.
-        if homes_of(path) and (it := version_of(path)) and it.is_file and it.inode == os.fstat(raw.fileno()).st_ino:
+        it = homes_of(path) and version_of(path, follows=True)
+        if it and it.is_file and it.inode == os.fstat(raw.fileno()).st_ino:
             held: Any = weakref.ref(raw)
+            appends, is_link = "a" in raw.mode, not (version_of(path) or it).is_file
 
             def write(data: Any) -> int:
                 if not sys.is_finalizing():
-                    take(path, memoryview(data), is_text)
+                    if appends:
+                        repeats.appends(path, memoryview(data))
+                    if not is_link:
+                        take(path, memoryview(data), is_text)
                 return int(type(held()).write(held(), data))
 
+            def read(name: str, *args: Any) -> Any:
+                repeats.reads(path)
+                return getattr(type(held()), name)(held(), *args)
+
             raw.write = write
-            if is_text:
+            for name in ("read", "readall", "readinto") if appends and raw.readable() else ():
+                setattr(raw, name, partial(read, name))
+            if appends:  # NumPy and other programs write past the handle.
+                repeats.may_append(path)
+            if is_text and not is_link:
                 _texts[weakref.ref(file, _texts.pop)] = path
         return file
 

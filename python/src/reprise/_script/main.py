@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .._farewell import error_text
-from . import contents, host, writes
+from . import contents, host, repeats, writes
 from .hooks import wrap
 from .outside import packages
 from .strands import MAIN, Strand, here
@@ -58,4 +58,6 @@ def main() -> None:
             lines = _text("".join(traceback.format_exception(error))[-_MAX_TRACEBACK_LENGTH:])
             host.tell("raised", body={"error": error_text(error), "traceback": lines})
         sys.excepthook(type(error), error, error.__traceback__)
+        if os.getpid() == pid:
+            repeats.fails(error)
         sys.exit(1)

@@ -14,7 +14,7 @@ from io import BytesIO
 from typing import IO, Any
 
 from .._wire import Json
-from . import changes, counters, format2, generators, handles, host, outside, results, writes
+from . import changes, counters, format2, generators, handles, host, outside, repeats, results, writes
 from .contents import homes, portable
 from .fingerprints import fingerprint
 from .output import printing_as
@@ -146,7 +146,9 @@ class _Call:
         with host.fetched(saved) if saved.stored else BytesIO(base64.b64decode(saved.answer["value"])) as file:
             result, states, kept = self._load(file)
             if not has_run:
-                writes.restore(saved.answer.get("wrote", ()), kept)
+                with repeats.restoring():
+                    writes.restore(saved.answer.get("wrote", ()), kept)
+            writes.note_passed(saved.answer.get("wrote", ()))
             if saved.answer.get("homes", homes) != homes:  # Where a path leads depends on the files that are back.
                 del result
                 file.seek(0)
@@ -165,6 +167,10 @@ class _Call:
 
         ``wrote`` has the changes of files from the time before.
         """
+        with repeats.holding(is_on=bool(saved)) as stops:
+            return self._compute(saved, wrote, stops)
+
+    def _compute(self, saved: host.Asked | None, wrote: Iterable[Json], stops: list[Any]) -> Any:
         before = {key: generators.state(each) for key, each in self._generators.items()}
         helps, is_alone = host.SETTING.get("helps"), threading.active_count() == 1
         digests = {key: generators.digest(each) for key, each in self._generators.items()} if helps else {}
@@ -186,9 +192,12 @@ class _Call:
         if (
             saved
             and saved.answer.get("changed") == answer.get("changed")
-            and writes.are_alike(saved.answer.get("wrote", ()), wrote)
+            and watch.repeats(saved.answer.get("wrote", []), wrote)
         ):
+            stops.clear()
             return self.take(saved, has_run=True)
+        repeats.insist()
+        writes.note_passed(wrote)
         if raised is not None:
             with suppress(Exception):  # A resume runs the step again if its exception cannot be made again.
                 if _text_of(pickle.loads(pickle.dumps(held[0]))) == _text_of(held[0]):

@@ -1,6 +1,7 @@
 """Tells a file's versions apart, without that counting as a use of it by the script."""
 
 import hashlib
+import os
 import stat
 import threading
 import time
@@ -55,11 +56,23 @@ def homes_of(path: Path) -> list[int]:
     return [n for n, parts in within if not any(each.startswith((".", "__pycache__")) for each in parts)]
 
 
-def version_of(path: Path) -> Version | None:
+def version_of(path: Path, *, follows: bool = False) -> Version | None:
     with suppress(OSError, ValueError), unwatched():
-        it = path.lstat()
+        it = path.stat(follow_symlinks=follows)
         return OF_FOLDERS if stat.S_ISDIR(it.st_mode) else Version(it.st_size, it.st_ino, it.st_mtime_ns, it.st_mode)
     return None
+
+
+def descriptors_of(path: Path) -> set[int]:
+    """Returns those by which this process has a file open."""
+    found = set()
+    with suppress(OSError), unwatched():
+        wanted = path.stat()
+        for each in list(Path("/dev/fd").iterdir()):
+            with suppress(OSError):
+                if os.path.samestat(os.fstat(int(each.name)), wanted):
+                    found.add(int(each.name))
+    return found
 
 
 def read(path: Path, start: int | None, size: int) -> bytes:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Any, Literal
 
 from .._wire import Json
-from . import contents, handles, host
+from . import contents, handles, host, repeats
 from .hooks import wrap
 from .strands import MAIN, Strand, here
 from .versions import (
@@ -41,6 +41,7 @@ _STARTS = ("subprocess.Popen", "os.system")
 EVENTS = {*_CHANGES, *_STARTS}
 # These may look at a file without naming it.
 _ANY_USE = {*_STARTS, "os.fork", "os.posix_spawn", "os.listdir", "os.scandir"}
+_HEARD = EVENTS | _ANY_USE
 # Two runs of a step that leave the same file may differ in these.
 _APART = {"at": None, "id": None, "updates": None, "base": None}
 
@@ -96,6 +97,8 @@ class Watch:
         """Has the start of what it has itself written to each text file."""
         self._delegated: set[Path] = set()
         """Has those that other processes change for it."""
+        self.later: dict[Path, tuple[Version, bytes]] = {}
+        """Has each small file that it wrote before, if that is as it or a later step left it."""
 
     def covers(self, strand: Strand | None) -> bool:
         return bool(strand and f"{strand.name}/".startswith(self.strand) and os.getpid() == self._pid)
@@ -116,6 +119,8 @@ class Watch:
         if how == "reads" or not (homes := homes_of(path)):
             return
         home = max(homes, key=lambda n: len(contents.homes[n])) if Path(given).is_absolute() else homes[-1]
+        if path in self.later and path not in self._before and (how == "updates" or before != self.later[path][0]):
+            del self.later[path]  # Another's update may have come between.
         self._before.setdefault(path, (home, before))
         if how != "appends":
             self._rewritten.add(path)
@@ -179,9 +184,59 @@ class Watch:
         """Drops an addition if the file has the very same bytes from the time before."""
         for earlier in self._additions:
             if are_alike([earlier], [addition | {"start": earlier["start"]}]):
-                os.truncate(path, addition["start"])
+                _cut(path, addition)
                 return earlier
         return addition
+
+    def repeats(self, recorded: list[Json], changes: list[Json]) -> bool:
+        """Says whether the files are now as a skip would leave them. For that, it drops its own second changes."""
+        earlier = {_path_of(each): each for each in self._additions}
+        again = {
+            path: each
+            for each in changes
+            if (path := _path_of(each)) in earlier and each is not earlier[path] and each.get("start")
+            if self._counts[path] == each["size"]
+        }
+        first = {path: earlier[path] for path in again}
+        for each in recorded:
+            if (path := _path_of(each)) in self.later and self._has_replaced(path):
+                first[path] = each
+                with unwatched():
+                    path.write_bytes(self.later[path][1])
+        if not are_alike(recorded, [first.get(_path_of(each), each) for each in changes]):
+            return False
+        for path, addition in again.items():
+            _cut(path, addition)
+        return True
+
+    def _has_replaced(self, path: Path) -> bool:
+        """Says whether it has updated a file a second time, which now has nothing but the text that it wrote."""
+        it = version_of(path) or OF_FOLDERS
+        is_small = it.is_file and it.size <= _MAX_KEPT_BYTES
+        return (
+            is_small
+            and path in self._before
+            and repeats.is_stale(path)
+            and read(path, 0, it.size) in self._texts.values()
+        )
+
+
+def _cut(path: Path, addition: Json) -> None:
+    """Drops what a step has just appended, unless anything has come after it."""
+    if (version_of(path) or OF_FOLDERS).size == addition["start"] + addition["size"]:
+        os.truncate(path, addition["start"])
+        repeats.cut(path, addition["start"])
+
+
+def note_passed(changes: Iterable[Json]) -> None:
+    for change in changes if repeats.FOLLOWS else ():
+        path, start = _path_of(change), change.get("start")
+        now = version_of(path) or OF_FOLDERS
+        if "lines" in change:
+            repeats.passes(path, is_ahead=change["at"] < now.changed_ns < BEGAN)
+        else:
+            is_same = now.size <= start + change["size"] if start is not None else _is_there(change)
+            repeats.passes(path, is_ahead=now.is_file and not is_same)
 
 
 @contextmanager
@@ -189,6 +244,11 @@ def watched(strand: str, logs: Iterable[IO[Any]], databases: Iterable[str], wrot
     """The ``logs`` are open for appending, and have been flushed. A step that runs again ``wrote`` something before."""
     listen()
     watch = Watch(strand, [each for each in wrote if each.get("start") is not None and _is_there(each)])
+    for each in wrote:
+        it = version_of(whole := _path_of(each)) or OF_FOLDERS
+        is_later = each.get("start", 0) is None and it.is_file and it.changed_ns >= each["at"]
+        if is_later and it.size <= _MAX_KEPT_BYTES and _origin(state_of(whole)) == "step":
+            watch.later[whole] = it, read(whole, 0, it.size)
     for file in logs:
         watch.note(file.name, "appends", version_of(Path(file.name)))
     for path in databases:
@@ -196,9 +256,13 @@ def watched(strand: str, logs: Iterable[IO[Any]], databases: Iterable[str], wrot
     _watches.append(watch)
     host.tell("watch", name=strand)
     try:
+        for path in databases:
+            if homes_of(whole := _absolute(path)):
+                repeats.updates(whole, is_database=True)
         yield watch
     finally:
         handles.flush()
+        repeats.settle()
         _watches.remove(watch)
         uses = host.tell("watched", name=strand).get("answer") or ()
         for given, how, before in sorted(uses, key=lambda use: use[2] or []):  # The least is from before any addition.
@@ -403,14 +467,16 @@ def _note(given: str | Path, use: str, *, is_new: bool = False, by_program: bool
 
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
+    if event not in _HEARD or looking.is_on:
+        return
     if event in _ANY_USE:
         _unread.clear()
-    if event not in EVENTS or looking.is_on:
+    if event not in EVENTS:
         return
     how, paths = _use_of(event, args), changed_by(event, args) or command_of(event, args)
     if (
         how == "reads"
-        and (_watches or _unread or os.getpid() != script_pid)
+        and (repeats.IS_ON or _watches or _unread or os.getpid() != script_pid)
         and isinstance(args[0], str | bytes | os.PathLike)
     ):
         paths = [os.fsdecode(args[0])]
@@ -423,15 +489,18 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
                 _superseded(version, body=True)
         for given, use in zip(paths, uses, strict=False):
             _note(given, use, by_program=event in _STARTS)
+        if repeats.IS_ON:
+            repeats.hear(event, [(_absolute(given), use) for given, use in zip(paths, uses, strict=False)])
 
 
 @cache
 def listen() -> None:
-    """A job's first start waits with it for the first step, since a hook slows all code a little."""
+    """A first start on a runner waits with it for the first step, since a hook slows all code a little."""
     sys.addaudithook(_audit)
 
 
 def install() -> None:
     handles.install(_take)
-    if host.SETTING.get("resumes"):
+    repeats.install()
+    if host.SETTING.get("resumes") or repeats.IS_ON:
         listen()

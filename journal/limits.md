@@ -24,6 +24,7 @@ program the same files, clocks and messages, and demand different things of it. 
 | A worker that an upgrade leaves down | [The roll](roll.md#what-is-left) | `TestAWorkerThatStaysDownAfterAnUpgradeIsMissed` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
+| A counter and a checkpoint | [Scripts](../docs/scripts.md#resuming) | `test_a_resume_in_place_gives_what_an_unbroken_run_would`, with a counter after the last request |
 
 The tests of one copy, replaced folders, a false word, an absence, a growth and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
 
@@ -176,3 +177,9 @@ Only the provider knows that A shares nothing, and `isolated=True` says so.
 **It looks like a pause.** In two providers, `run` waits while another thread keeps the lock past the window's end. In the first, that thread computes a command that is too long. In the second it loads a calibration once, and the command fits at the next try.
 Pings, signals and threads' times are the same, so any rule gives both one verdict. Blaming the command would fail the second for good, so sessions try again.
 The proof does not cover a lock that `run`'s own thread keeps. The kernel's counts for each thread would allow a guess there, which would save two tries and change no result.
+
+## A counter and a checkpoint
+
+One script adds 1 to the number in a file, once. Another counts the number up to 2, and writes it after each round. Both read 0, write 1, and are killed before any further request.
+Resumed in that folder, both read 1, write 2 and end. The second is right and must go on, or no script could use its own checkpoints. So the first succeeds too, with 2 in place of 1.
+Putting the 0 back would serve both, but [loses others' writes](same-work.md#not-chosen), and all the work that a checkpoint holds. The proof covers only a resume in the same folder that takes nothing back.

@@ -7,6 +7,7 @@ The README's [known issues](../README.md#known-issues) name these in short. Each
 | Problem | What to do |
 |---|---|
 | Several nearly full services, each with a quarter of `node_memory_mib`, [can take a worker past its memory](bugs/flooded-parts-overfill-a-worker.md) if all are flooded. A tenth more was seen. It has no marked test. | Keep their `memory_mib` under a twelfth of `node_memory_mib`. |
+| After a lane's outage, jobs that flood each other [may never catch up](bugs/a-flood-outran-a-lanes-return.md) on busy cores. The hashes wait, as do other jobs in their shards. | Cancel those jobs, or add cores. |
 | On a machine that is short of cores, a hostile job can [stall other jobs' routes](bugs/a-hostile-job-stalls-routes-on-busy-cores.md) for half a second, where 200 ms is promised. | Leave some cores spare. |
 | Under a limit on address space, such as `ulimit -d`, a worker whose jobs outgrow it [can die](bugs/a-worker-ran-out-of-address-space.md) although it keeps to its memory. This shows by chance, and has no marked test. | Limit workers by a cgroup instead. |
 

@@ -10,4 +10,4 @@
 
 **Test.** `internal/history/files/count_test.go`.
 
-**Cost and limits.** Without an archive, a researcher is refused past about 230,000 small files for each GiB of a journal node's memory. The pace is fixed, so an archive that takes fewer files a second, as a distant bucket may, can still fall behind.
+**Cost and limits.** Without an archive, a researcher is refused past about 230,000 small files for each GiB of a journal node's memory. The pace is fixed, so an archive that takes fewer files a second, as a distant bucket may, can still fall behind. `TestADistantArchiveKeepsUpWithOneResearchersSmallFiles` is marked.

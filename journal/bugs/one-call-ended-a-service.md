@@ -14,4 +14,4 @@
 
 **Cost.** For a call of a 1,024th of the limit or more, the service pays fuel for copying up to eight times the call's size. The copy is not held against its memory.
 
-**What is left.** A supervisor is still needed if the process holds more than that, hands the work to a later step, keeps ever more, or raises an ordinary error.
+**What is left.** A supervisor is still needed if the process holds more than that, hands the work to a later step, keeps ever more, or raises an ordinary error. The last has a marked test, `TestAnUnsupervisedServiceOutlivesAnErrorInOneCall`.

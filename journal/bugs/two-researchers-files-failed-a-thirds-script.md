@@ -10,4 +10,4 @@
 
 **Test.** `TestTwoResearchersWhoTakeAllTheyCanLeaveRoomForAThird`, `TestOnlyWhatOutrunsTheArchiveWaits`.
 
-**Cost.** Four who take all that they can still leave each other researcher only a 512th of the memory.
+**Cost.** Four who take all that they can still leave each other researcher only a 512th of the memory. `TestFourResearchersWhoTakeAllTheyCanLeaveRoomForAFifth` is marked.

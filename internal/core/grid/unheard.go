@@ -13,6 +13,9 @@ import (
 // patienceSeconds keeps a short grace or period from withdrawing members that are only a little slow. It is part of the semantics.
 const patienceSeconds = 5
 
+// Withdrawal is the error of such a member.
+const Withdrawal = "its schedule withdrew it, since the cluster could not run it within its grace and before the next time"
+
 // listenFor follows a member that has just been launched for its schedule's due time.
 func (g *Grid) listenFor(p *plan, j *job) {
 	if p.spec().Schedule == nil || !j.live() || !g.Rules().WithdrawsStaleMembers() {
@@ -41,7 +44,7 @@ func (g *Grid) withdrawStale(p *plan) {
 		case u.Stale <= g.second():
 			if u.Withdrawn = true; !j.stopped {
 				g.cancel(j.id, nil)
-				j.info.Error = "its schedule withdrew it, since the cluster could not run it within its grace and before the next time"
+				j.info.Error = Withdrawal
 			}
 		}
 	}

@@ -119,6 +119,9 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 	case *journalpb.Decision_Refused:
 		return w.refusal(in, d.Refused)
 	case *journalpb.Decision_Stop:
+		if in.job.Reason == reprisev1.Reason_REASON_CANCELLED && in.job.Error == grid.Withdrawal {
+			return w.end(rootInput, in.Epoch, "cancel", "%s", grid.Withdrawal)
+		}
 		wanted = func(g *gridInput) bool {
 			cancelled := g.control.GetCancel()
 			return cancelled == uint64(job) || cancelled != 0 && cancelled == in.job.Parent || g.request.GetEnded() != nil && g.sender() == cellOf(in.job, 0)

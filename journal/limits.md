@@ -135,6 +135,20 @@ While nothing that knows of a revocation reaches a journal node, its disk and it
 So the revoked ones get the same. If a majority has missed it, the same holds for `cluster lost`. Having `revoke` wait for every node would let a dead node hold it up, and would not help one that is back on an old disk.
 Lineages change nothing, since a node of the same lineage is the one that is asked.
 
+## An archive beneath a missing mount
+
+In one run, a cluster on one machine is founded with an empty folder as its archive. In the other, that folder is a mount point, and a script mounts it later. The nodes see the same, and must archive there in the first.
+The proof does not cover mounts that the machine lists. Of those, nodes heed only `/etc/fstab`, and not systemd's units or an automounter's maps.
+
+## Lists without an archive or a catalog
+
+Two histories differ in a job that the grid has forgotten, and that the logs have left to the archive. Without that and the catalogs, the nodes' folders differ only in hashes. So a list fails, or is wrong in one of them.
+`TestNewJobsHaveAHistoryAfterARecoveryThatLeftNoIndexAndNoArchive` demands the failure.
+
+## One id in two restores
+
+Two restores from one archive neither write to it nor hear of each other, so they differ only in what they draw. Ids are finite, so two independent draws may meet. Longer ids would only lower [the odds](bugs/an-id-meant-another-job.md).
+
 ## A lone node with sealed keys
 
 A journal node that restarts while its partners are down has the same disk and inputs as one that was removed while it was stopped. Clients may never hear of a removal, so whatever makes them trust the first makes them give their tokens to the second. So it serves nobody, and the command says why.

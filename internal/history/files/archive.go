@@ -86,7 +86,7 @@ func (s *Store) awaitsReceipt(c *claim) bool {
 	return last != nil && !c.named.Load() && c.Time >= last.from && time.Since(last.at) < claimLag
 }
 
-// archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged.
+// archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged. It passes over one that has expired.
 func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *reprisev1.FileLayout) error {
 	ctx, kept := store.Steady(ctx), s.config.Archive
 	if err := kept.TakesFiles(ctx); err != nil {
@@ -95,6 +95,14 @@ func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *r
 	generation, err := s.generationFor(ctx, c, file)
 	if err != nil {
 		return err
+	}
+	// A sweep may have deleted the file before this node has heard of its record.
+	if generation > s.horizon.Load().GetNumber() {
+		record, _ := kept.Horizon(ctx) // Without it the file is kept.
+		s.Expire(record)
+	}
+	if s.hasExpired(c) {
+		return nil
 	}
 	seen := map[piece]bool{} // A file of zeros takes no time to send, and must not hold up its lane's archive.
 	for p := range piecesOf(file) {

@@ -252,6 +252,23 @@ func TestAFileThatMayLeaveAtOnceIsNamedByItsSegment(t *testing.T) {
 	}
 }
 
+func TestASweptFileIsNotArchivedAgainByANodeThatHasYetToHearOfTheRecord(t *testing.T) {
+	objects, release := store.NewMemory()
+	defer release()
+	kept, err := archive.Open(objects.Location())
+	c := newCluster(t, Config{Archive: kept})
+	c.must(err)
+	c.must(c.nodes[0].save(alice, small))
+	c.must(c.nodes[0].save(bob, small))
+	now := time.Now().UnixNano()
+	c.must(kept.ProposeHorizon(t.Context(), &historypb.Horizon{Number: 1, Time: now, Jobs: []*historypb.KeptJob{{Id: bob.ID}}}))
+	named, err := c.nodes[0].Secure(t.Context(), &historypb.Summary{Lane: 1, End: &historypb.Position{Time: now}})
+	c.must(err)
+	if expired, live := kept.HasClaim(t.Context(), named[0]), kept.HasClaim(t.Context(), named[1]); expired || !live {
+		t.Errorf("the archive has the expired job's file: %t; the kept job's: %t", expired, live)
+	}
+}
+
 func TestAFileThatMovesToTheArchiveDuringASearchIsFound(t *testing.T) {
 	c, _ := newArchivingCluster(t)
 	inArchive := archive.ErrMissing

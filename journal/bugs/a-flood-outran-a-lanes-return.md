@@ -7,9 +7,9 @@ Here five journal nodes and three workers of 1 GiB shared three cores. All kept 
 
 | Jobs | Outage | Cores used before | After the return | At 6b0dee3a |
 |---|---|---|---|---|
-| 4 | 67 s | 1.9 | Caught up within 34 s | Not run |
-| 8 | 33 s | 2.4 | Gained 15 epochs a second | Gained 27 |
-| 12 | 33 s | 2.4 | Lost 63 a second; 12 of 32 small jobs waited over 10 s | Lost 35; 12 of 32 too |
+| 4 | 67 s | 2.0 | Caught up within 34 s | Not run |
+| 8 | 33 s | 2.4 | Gained 16 epochs a second | Gained 27 |
+| 12 | 33 s | 2.4 | Lost 49 a second; 12 of 32 small jobs waited over 10 s | Lost 35; 12 of 32 too |
 
 These are single runs. The last two ended under 50 s after the return.
 

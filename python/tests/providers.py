@@ -122,7 +122,7 @@ class Scripted(provider.Device):
         if piece in stalls:
             command.abandoned.wait()
             command.check()
-        return {"samples": [piece] * command.shots}
+        return command.program.get("once", {"samples": [piece] * command.shots})
 
     def check(self):
         return provider.Status(provider.DeviceTarget(shot_seconds=0.001))
@@ -302,6 +302,8 @@ if kind == "dial":
     provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster)
 elif kind == "wandering":
     provider.serve([Wandering("q", 1, streams=True)], node, cluster)
+elif kind == "pair":
+    provider.serve([Heralded(name, 1) for name in "ab"], node, cluster)
 elif kind == "tally":
     provider.serve([tally()], node, cluster)
 elif kind == "odd":

@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from cluster import eventually, granted
+from cluster import Cluster, eventually, granted
 from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter
 from qiskit.exceptions import QiskitError
@@ -249,6 +249,40 @@ def test_shots_that_a_device_leaves_out_are_not_replaced_in_the_next_turn(run, d
         assert "nothing says how many" in outcome.error
     else:
         assert outcome.error is None and abs(len(outcome.shots) - MANY // 4) < 50
+
+
+def test_a_command_of_very_many_turns_finds_the_piece_that_fits(client, odd):  # noqa: F811
+    session = client.session("odd/numbered", 0.8)
+    try:
+        batch = session.submit([heralded(4)], shots=100_000, stream=True)
+        eventually(lambda: batch.done() or len(list(session.job.commands())) > 4)
+        assert not batch.done()
+    finally:
+        session.cancel()
+
+
+def test_a_command_does_not_begin_again_for_an_outcome_that_cannot_be_joined(client, odd):  # noqa: F811
+    with client.session("odd/scripted", 2) as session:
+        program = {"stalls": {"1": 100}, "once": {"kelvin": 4.2}}
+        (outcome,) = session.submit([program], shots=200, stream=True).result(60)
+    assert "no rule to join" in outcome.error
+    assert [shot["piece"] for shot in outcome.shots[99:101]] == ["1", "2"] and len(outcome.shots) == 200
+
+
+def test_attempts_on_one_device_do_not_count_on_the_next(cluster, tmp_path_factory):
+    own = Cluster(cluster.binary, tmp_path_factory.mktemp("own"))  # Its devices would change what other tests get.
+    try:
+        for _ in provide("pair", own, tmp_path_factory):
+            user = own.operator
+            with user.session("quantum", 2, move=True, needs={"providers": ["pair"]}) as session:
+                batch = session.submit([heralded(10**6)], shots=3 * MANY, stream=True)
+                first = eventually(lambda: next((each.device for each in session.job.commands() if each.value), None))
+                user.admin.fail(first)
+                (outcome,) = batch.result(60)
+            pieces = [each for each in session.job.commands() if each.value and each.device == outcome.device]
+            assert outcome.device != first and sum(each.request["shots"] for each in pieces) == 3 * MANY
+    finally:
+        own.stop()
 
 
 def test_an_analog_outcome_without_its_shots_fails(run):

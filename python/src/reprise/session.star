@@ -237,11 +237,15 @@ def take_shot(request, task, m):
 def shots_wanted(task):
     return task["command"]["shots"] - task["left_out"]
 
+def is_under_way(task):
+    """Says whether a move would throw away some of a command or row."""
+    return task["done"] % task["command"]["shots"] or task["left_out"]
+
 def start_piece(args, request, task, window):
     """Runs the next piece of a task."""
     command, stream = task["command"], request.value["stream"]
     keeps_shots = task["done"] or task["spare"]
-    if (keeps_shots and task["device"] != window.device) or (task["singly"] and not keeps_shots):  # one result never mixes two devices, or two tries
+    if ((keeps_shots or task["left_out"]) and task["device"] != window.device) or (task["singly"] and not keeps_shots):  # one result never mixes two devices, or two tries
         reply(request.origin, {"index": task["index"], "from": 0, "shots": []}, tag = request.tag)
         task.update(no_progress(), under = [])
     asked = min(shots_wanted(task) - task["done"], task["most"], STREAMED_IN_FLIGHT if stream else task["most"])
@@ -255,12 +259,15 @@ def send_piece(args, task, window, shots, **options):
     task.update(device = window.device, asked = shots, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
     return run(window, task["command"]["program"], shots = shots, wait = False, once = runs_once(args), **options)
 
+def has_more_turns(args, request):
+    return args["renew"] or "then" in request.value
+
 def split(args, request, task, error):
     """Makes a task's pieces smaller if the device asks for that, and says whether it did."""
     _, found, fit = error.rpartition(SHOTS_THAT_FIT)
     if not found or not fit.isdigit() or task["asked"] == 1:
         return False
-    if "its window" in error and not args["renew"] and "then" not in request.value:
+    if "its window" in error and not has_more_turns(args, request):
         return False  # a booking has no more time to give
 
     # A device that stalls takes a piece for far longer than it is. Halving ends the tries if it was right.
@@ -304,12 +311,12 @@ def note_cut(task, error, counts):
         task["cuts"] = task["cuts"][:1] + [error]
         return
     task["done"] = task["before"]
-    if error == "window_ended" and counts:
-        task.update(most = max(task["asked"] // PIECES, 1), regain = max(task["regain"], task["asked"] // 2))
+    if error == "window_ended" and counts and task["asked"] > 1:
+        task.update(attempts = 0, most = max(task["asked"] // PIECES, 1), regain = max(task["regain"], task["asked"] // 2))
 
-def restart(request, task):
-    """Only a first outcome shows that a lost one is needed. The task begins again, unless that costs over two pieces, and this says whether it does."""
-    if len(task["cuts"]) != 1 or task["cuts"][0] not in CUT_OFF:
+def restart(args, request, task):
+    """Only a first outcome shows that a lost one is needed. The task begins again, unless that costs over two pieces or its time may run out, and this says whether it does."""
+    if len(task["cuts"]) != 1 or task["cuts"][0] not in CUT_OFF or not has_more_turns(args, request):
         return False
     flush_shots(request, task)  # the client keeps them if no window is to be had
     task.update(restarted = True, done = 0)
@@ -319,14 +326,15 @@ def counts_nothing(request, value):
     if type(value) != "dict":
         return value == None
     counts = value.get("counts", {})
-    return is_sum("counts", counts) and not any(counts.values()) and (request.value.get("counts_only") or len(value) == int("counts" in value))
+    others = [key for key in value if key != "counts" and value[key] not in (None, [])]
+    return is_sum("counts", counts) and not any(counts.values()) and (request.value.get("counts_only") or not others)
 
-def take_value(request, task, value):
+def take_value(args, request, task, value):
     """Takes the outcome of a piece that did not fail. Returns what is left of it to send, and an error or None."""
     wanted, came = shots_wanted(task), task["done"] - task["before"]
     is_empty = not came and request.value["stream"] and task["asked"] < task["command"]["shots"] and counts_nothing(request, value)
     if task["cuts"] and came < task["asked"] and (came or is_empty):
-        return None, None if restart(request, task) else UNCOUNTED
+        return None, None if restart(args, request, task) else UNCOUNTED
     if is_empty and (task["singly"] or not task["done"]):  # the device left out all of this piece
         if task["singly"]:  # the client may have more, of a piece that was cut off
             reply(request.origin, {"index": task["index"], "from": task["done"], "shots": []}, tag = request.tag)
@@ -341,7 +349,8 @@ def take_value(request, task, value):
     in_pieces = task["before"] > 0 or task["done"] < shots_wanted(task)
     if in_pieces:
         value, unjoinable = as_piece(request, task, value)
-        if unjoinable and task["singly"] and restart(request, task):
+        adds_up = unjoinable and value != None and all([is_sum(key, value[key]) for key in task["sums"]])
+        if adds_up and task["singly"] and restart(args, request, task):
             return None, None
         if unjoinable:
             return None, "limit: the command had to run in pieces, and there is no rule to join %s; take fewer shots, or a longer window" % ", ".join(unjoinable)
@@ -373,7 +382,7 @@ def take_outcome(args, request, task, m, error, counts):
     if not error and lost_all_shots(request, task, value):
         value, error = None, "mailbox_full"
     if not error:
-        value, error = take_value(request, task, value)
+        value, error = take_value(args, request, task, value)
         if error or task["done"] == shots_wanted(task):
             answer(request, task, value, error)
             return False
@@ -479,7 +488,7 @@ def run_piece(state, args, request, task):
     window, began, state["stay"] = state["window"], now(), None
     if cancelled_meanwhile(state, request):
         return "cancelled"
-    if task["done"] % task["command"]["shots"] and task["device"] != window.device:
+    if is_under_way(task) and task["device"] != window.device:
         task["moves"] += 1
         if task["moves"] >= ATTEMPTS:
             answer(request, task, error = state["lost"] or "revoked")
@@ -506,7 +515,7 @@ def run_piece(state, args, request, task):
         let_go(state, args, error)
     elif task["done"]:
         state["pace"] = shots / max(now() - max(began, state["start"]), MOMENT)
-    if again and task["done"] % task["command"]["shots"] and (error == "window_ended" or error not in WINDOW_LOST):
+    if again and is_under_way(task) and (error == "window_ended" or error not in WINDOW_LOST):
         state["stay"] = window.device
     return "again" if again else "answered"
 

@@ -3,6 +3,7 @@ package node_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
@@ -31,4 +32,24 @@ func TestNodesReportWhatTheirDisksHold(t *testing.T) {
 	})
 	both := &reprisev1.SetReplicas{Nodes: []string{"journal-1", "journal-2"}}
 	must(t, cluster.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Replicas{Replicas: both}}))
+}
+
+func TestAMoveWaitsAMomentForANodeThatIsStarting(t *testing.T) {
+	tier.RealClock(t)
+	t.Parallel()
+	c := nodetest.New(t, local.Shape{Journals: 2, Replicas: 1, Lanes: 1, Workers: 2})
+	cluster, spare := operator.Cluster{API: c.Client}, c.Nodes()[1]
+	moveTo := func(node string) error {
+		to := &reprisev1.SetReplicas{Lane: 1, Nodes: []string{node}}
+		return cluster.Change(t.Context(), &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Replicas{Replicas: to}})
+	}
+	c.Start(c.Nodes()...)
+	c.Wait(c.Submit(returnsOne, nil))
+	must(t, moveTo("journal-1"))
+	c.Stop(spare)
+	moved := make(chan error, 1)
+	go func() { moved <- moveTo("journal-2") }()
+	time.Sleep(1500 * time.Millisecond) // A survey has missed it.
+	c.Start(spare)
+	must(t, <-moved)
 }

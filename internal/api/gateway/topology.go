@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -35,6 +38,18 @@ func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[repri
 	if err := operatorOnly(ctx, "change the topology"); err != nil {
 		return nil, err
 	}
+	for began := time.Now(); ; history.Sleep(ctx, statusWait/2) {
+		isLast := time.Since(began) > startWait
+		if response, err := g.stepTopology(ctx, req); !errors.Is(err, reshape.ErrUnfit) || isLast || ctx.Err() != nil {
+			return response, err
+		}
+	}
+}
+
+// startWait is how long a node that an operator names may take to appear.
+const startWait = 3 * time.Second
+
+func (g *Gateway) stepTopology(ctx context.Context, req *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
 	status, current := g.survey(ctx, true)
 	if current == nil {
 		return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", producer.ErrNoMajority)

@@ -144,6 +144,9 @@ func count(test func(uint32) bool, ids ...uint32) (n int) {
 	return n
 }
 
+// ErrUnfit may be true only of one survey, which a node that is starting has missed.
+var ErrUnfit = errors.New("cannot take a replica: name each journal node once, and only those that are up and not drained")
+
 func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 	if int(set.Lane) >= len(p.next.Lanes) {
 		return fmt.Errorf("there is no lane %d; the last is %d", set.Lane, len(p.next.Lanes)-1)
@@ -159,7 +162,7 @@ func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 		}
 		has := slices.Contains(p.next.Lanes[set.Lane].Replicas, uint32(id))
 		if slices.Contains(target, uint32(id)) || !has && !slices.Contains(p.candidates(), uint32(id)) {
-			return fmt.Errorf("%s cannot take a replica: name each journal node once, and only those that are up and not drained", id)
+			return fmt.Errorf("%s %w", id, ErrUnfit)
 		}
 		target = append(target, uint32(id))
 	}

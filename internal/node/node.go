@@ -229,7 +229,7 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, memb
 		defer closer.Close()
 	}
 	var trace agent.Trace
-	if opened, err := openTrace(o.tracePath()); err == nil {
+	if opened, err := o.ownTrace(); err == nil {
 		trace = opened
 		defer opened.closeAfter(ctx)
 	} else {

@@ -18,15 +18,24 @@ import (
 // sharedMemory outlives a process. Unlike a disk, it never comes back with older content, from a copy or after a loss of power.
 const sharedMemory = "/dev/shm"
 
+// tmpfsMagic is the type by which Linux knows such memory. In a chroot, that folder may be on a disk.
+const tmpfsMagic = 0x01021994
+
 // traceFile is an agent.Trace. Its lock shows that the last writer has ended.
 type traceFile struct {
 	file *os.File
 	left [16]byte
+	// inode masks the incarnation, so that a copy of the file names none.
+	inode uint64
 }
 
-func (o *Options) tracePath() string {
+func (o *Options) ownTrace() (*traceFile, error) {
+	var system unix.Statfs_t
+	if unix.Statfs(sharedMemory, &system) != nil || system.Type != tmpfsMagic {
+		return nil, errors.New(sharedMemory + " is not shared memory")
+	}
 	folder, _ := filepath.Abs(o.DataDir) // If two agents get one name, the grid ignores the trace that is another's.
-	return fmt.Sprintf("%s/reprise-%s-%.12x", sharedMemory, o.ID, sha256.Sum256([]byte(folder)))
+	return openTrace(fmt.Sprintf("%s/reprise-%s-%.12x", sharedMemory, o.ID, sha256.Sum256([]byte(folder))))
 }
 
 func openTrace(path string) (*traceFile, error) {
@@ -49,6 +58,7 @@ func (t *traceFile) take() error {
 	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 || stat.Nlink != 1 {
 		return fmt.Errorf("%s is not this user's alone", t.file.Name())
 	}
+	t.inode = stat.Ino
 	if _, err := t.file.ReadAt(t.left[:], 0); errors.Is(err, io.EOF) {
 		clear(t.left[:])
 	} else if err != nil {
@@ -70,10 +80,10 @@ func (t *traceFile) Left() *journalpb.Started {
 	if t.left == [16]byte{} {
 		return nil
 	}
-	return &journalpb.Started{Incarnation: binary.LittleEndian.Uint64(t.left[:]), ThroughEpoch: binary.LittleEndian.Uint64(t.left[8:])}
+	return &journalpb.Started{Incarnation: binary.LittleEndian.Uint64(t.left[:]) ^ t.inode, ThroughEpoch: binary.LittleEndian.Uint64(t.left[8:])}
 }
 
 func (t *traceFile) Write(s *journalpb.Started) error {
-	_, err := t.file.WriteAt(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.Incarnation), s.ThroughEpoch), 0)
+	_, err := t.file.WriteAt(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.Incarnation^t.inode), s.ThroughEpoch), 0)
 	return err
 }

@@ -27,6 +27,13 @@ func TestATraceIsReadOnlyAfterItsWriterAndIfNobodyElseCouldWriteIt(t *testing.T)
 		}
 		next.file.Close()
 	}
+	content, err := os.ReadFile(path)
+	if err != nil || os.WriteFile(path+"2", content, 0o600) != nil {
+		t.Fatal("cannot copy it")
+	}
+	if copied, err := openTrace(path + "2"); err != nil || copied.Left().Incarnation == started.Incarnation {
+		t.Errorf("a copy was believed, or gave %v", err)
+	}
 	if err := os.Chmod(path, 0o666); err != nil {
 		t.Fatal(err)
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Commands in their recorded places waited for the tape. Those behind them were answered at once.
 
-**Fix.** The earlier commands of that process and window first get the rest of their results. If one has no outcome, the rerun stops there.
+**Fix.** The earlier commands of that process and device first get the rest of their results. If one of the same window has no outcome, the rerun stops there.
 
 **Test.** `TestALargerBatchGetsItsOutcomesInOrder`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The loan passed over the one entry that did not match, and answered the later commands at once.
 
-**Fix.** From semantics 5, a command borrows nothing while an earlier one of its process and window waits for a device.
+**Fix.** From semantics 5, a command borrows nothing while an earlier one of its process waits for that device, in the same window or one booked before.
 
 **Test.** `TestNoBorrowedOutcomeOvertakesACommandThatRuns`.
 

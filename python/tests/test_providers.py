@@ -616,8 +616,9 @@ def test_a_command_is_not_blamed_for_a_lock_that_another_thread_kept_once(client
 @pytest.mark.parametrize("noticed", [False, True])
 def test_a_command_that_is_sent_to_a_dead_agent_runs_at_its_successor(client, dial, noticed):
     before = len(dial.runs())
-    with client.book("dial/dial", 600) as booking:
+    with client.book("dial/dial", 600) as booking, client.session("dial/dial", 60, idle=1) as rival:
         booking.run({"step": 1}, shots=1, timeout=60)
+        rival.submit([{"step": 1}], shots=1)  # It gets a turn if the booking's place is not kept.
         dial.agent().kill()
         dial.process.wait(60)
         client.submit(source="def main(args):\n    sleep(0.1)").wait(60)  # The first command's epoch is then over.
@@ -625,7 +626,8 @@ def test_a_command_that_is_sent_to_a_dead_agent_runs_at_its_successor(client, di
         eventually(lambda: not noticed or dial.states() == {True})
         dial.start()
         (outcome,) = batch.result(120)
-    assert (outcome.error, len(dial.runs())) == (None, before + 2)
+        rival.cancel()
+    assert (outcome.error, sum(run.startswith(f"{booking.id}.") for run in dial.runs()[before:])) == (None, 2)
     assert booking.job.replay().identical
 
 

@@ -13,6 +13,9 @@ import (
 // lentOutcomeBytes is about what an outcome takes besides its items.
 const lentOutcomeBytes = 256
 
+// changedCommand is a bit that no command's id has.
+const changedCommand = 1 << 62
+
 // lentOutcome is what one command is to get, or one booking.
 type lentOutcome struct {
 	job, command   uint64
@@ -41,7 +44,7 @@ type lentOutcomes struct {
 	bytes int64
 	// windows has the device of each booking that has been taken, by handle.
 	windows btree.Map[uint64, string]
-	// passed has the ids of the commands that are to run on a device, whatever is left.
+	// passed has the ids of the commands that are to run on a device, whatever is left. Those that had an end in the rerun are there with changedCommand too.
 	passed btree.Set[uint64]
 	// devices and queues only speed up searches, which give what a scan of all would.
 	devices []lentDevice

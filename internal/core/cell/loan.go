@@ -250,8 +250,10 @@ func (c *Cell) ownLent(r *reservation, cmd *command, device string, request [sha
 	switch {
 	case o == nil, o.failure == NothingMoreLent, c.loan.outcomes.passed.Contains(cmd.id):
 		return -1
-	case o.failure == NotLent, c.rules.LendsExactly() && !o.answers(device, request), c.rules.LendsInOrder() && r != nil && r.runsBefore(cmd):
-		c.loan.outcomes.passed.Insert(cmd.id)
+	case o.failure == NotLent, c.rules.LendsExactly() && !o.answers(device, request), c.rules.LendsInOrder() && r != nil && c.wouldOvertake(r, cmd, device):
+		if c.loan.outcomes.passed.Insert(cmd.id); o.failure != NotLent && c.rules.LendsInOrder() {
+			c.loan.outcomes.passed.Insert(cmd.id | changedCommand)
+		}
 		c.loan.outcomes.passOver(at)
 		return -1
 	case !o.answers(device, request):
@@ -262,14 +264,34 @@ func (c *Cell) ownLent(r *reservation, cmd *command, device string, request [sha
 	return at
 }
 
-// runsBefore reports whether an earlier command of the same process waits for the device. If any does, so does the latest.
-func (r *reservation) runsBefore(cmd *command) bool {
-	for _, other := range slices.Backward(r.commands) {
-		if other.process == cmd.process && other.id < cmd.id {
-			return !other.promised
+// wouldOvertake reports whether a command is behind one that waits for its device, in its own window or one that was booked before.
+// In the latter, one that had no end in the rerun does not count, since it was overtaken there too.
+func (c *Cell) wouldOvertake(r *reservation, cmd *command, device string) bool {
+	if behind := r.runsBefore(cmd) != nil; behind || c.loan.outcomes.passed.Len() == 0 || !r.held() {
+		return behind
+	}
+	for other := range c.reservations.all {
+		c.spend(fuelVisit)
+		if ahead := other.handle < r.handle && other.want.at <= r.want.at && other.device() == device; ahead {
+			if before := other.runsBefore(cmd); before != nil && c.loan.outcomes.passed.Contains(before.id|changedCommand) {
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// runsBefore returns the latest earlier command of the same process if that waits for the device, as it does if any does.
+func (r *reservation) runsBefore(cmd *command) *command {
+	for _, other := range slices.Backward(r.commands) {
+		if other.process == cmd.process && other.id < cmd.id {
+			if other.promised {
+				break
+			}
+			return other
+		}
+	}
+	return nil
 }
 
 func (o *lentOutcome) answers(device string, request [sha256.Size]byte) bool {

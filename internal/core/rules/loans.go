@@ -26,5 +26,5 @@ func (s Set) KeepsSeenHandles() bool { return s.Version() >= 5 }
 // Before, failures that had been hours apart came at once, and ended a continuation of a job that had succeeded.
 func (s Set) ForgivesLentRestarts() bool { return s.Version() >= 5 }
 
-// LendsInOrder says that a command borrows nothing while an earlier one of its process and window waits for a device. Before, its outcome overtook that one's.
+// LendsInOrder says that a command borrows nothing while an earlier one of its process waits for its device. Before, its outcome overtook that one's.
 func (s Set) LendsInOrder() bool { return s.Version() >= 5 }

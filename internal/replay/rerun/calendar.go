@@ -198,7 +198,9 @@ func (p *part) applies(d *journalpb.Decision) bool {
 // startedThrough returns the latest of the rerun's own epochs with an open command that an agent may have begun in the job.
 func (p *part) startedThrough(agent model.NodeID) (through model.Epoch) {
 	for _, m := range p.open {
-		unbegun := m.recorded.failure == reprisev1.Reason_REASON_RESERVATION_REVOKED
+		// Those of a window that was never revoked were the successor's.
+		recorded := p.recorded.windows[m.recorded.reservation]
+		unbegun := m.recorded.failure == reprisev1.Reason_REASON_RESERVATION_REVOKED || recorded == nil || recorded.revocation == nil
 		if w := p.windows[m.asked.reservation]; !unbegun && w != nil && model.NodeID(w.granted.GetAgent()) == agent {
 			through = max(through, m.sentIn)
 		}

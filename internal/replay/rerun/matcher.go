@@ -31,8 +31,11 @@ type matcher struct {
 	queued map[queue][]uint64
 }
 
-// queue names the commands of one process in one of the rerun's reservations.
-type queue struct{ reservation, process uint64 }
+// queue names the commands of one process for one device.
+type queue struct {
+	device  device
+	process uint64
+}
 
 type recordedState struct {
 	// before and after are its neighbours in its process.
@@ -139,7 +142,7 @@ func (p *part) command(out *meshpb.Output) {
 		}
 		return
 	}
-	s, q := p.states[c], queue{asked.reservation, asked.process}
+	s, q := p.states[c], queue{asked.device, asked.process}
 	if s.onTape = twin && s.passed == 0 && (c.endedAt == 0 || p.seal.Time <= c.endedAt); s.onTape {
 		p.queued[q] = append(p.queued[q], asked.id)
 	} else {
@@ -169,16 +172,23 @@ func (p *part) command(out *meshpb.Output) {
 }
 
 // answerQueued comes before a command is answered at once, which would overtake those before it that wait for the tape.
-// If one of those has no outcome, it stops the rerun and returns false.
+// If one of its own window has no outcome, it stops the rerun and returns false.
 func (p *part) answerQueued(q queue, w *window) bool {
-	defer delete(p.queued, q)
-	for _, id := range p.queued[q] {
+	ids := p.queued[q]
+	delete(p.queued, q)
+	for _, id := range ids {
 		m := p.open[id]
 		if m == nil || p.dealt.commands[id].rank != 0 {
 			continue // It has ended.
 		}
-		c, s := m.recorded, p.states[m.recorded]
-		if c.outcome == nil {
+		c, s, own := m.recorded, p.states[m.recorded], p.windows[m.asked.reservation]
+		switch {
+		case own.follows(w):
+			p.queued[q] = append(p.queued[q], id)
+			continue
+		case c.outcome == nil && own != w:
+			continue
+		case c.outcome == nil:
 			p.stopAt(m.asked, c, "has no recorded outcome")
 			return false
 		}
@@ -192,9 +202,17 @@ func (p *part) answerQueued(q queue, w *window) bool {
 			}
 		}
 		s.onTape = false
-		p.answer(m.asked, w, c, rest)
+		p.answer(m.asked, own, c, rest)
 	}
 	return true
+}
+
+// follows reports whether a window would come after another of its device. Those that a rerun makes up all open at once.
+func (w *window) follows(other *window) bool {
+	if w.book.At != 0 || other.book.At != 0 || w.twin && other.twin {
+		return w.granted.Start > other.granted.Start
+	}
+	return w.book.Id > other.book.Id
 }
 
 // borrow notes a command that the job's own loan has answered.

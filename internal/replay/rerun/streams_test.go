@@ -241,3 +241,26 @@ def main(args):
 		t.Errorf("the job returned %s", job.Result.GetJson())
 	}
 }
+
+func TestNoLaterWindowOfADeviceOvertakesAnEarlier(t *testing.T) {
+	const source = `
+def sample():
+    sent = []
+    for batch in "abc def".split():
+        w = book("p/0", 0.3)
+        sent += [run(w, program, wait = False) for program in batch.elems()]
+    return sent == [recv(kind = "result").command for _ in sent]
+
+def main(args):
+    spawn(sample, domain = "quantum", watch = True)
+    return recv(kind = "exit").value
+`
+	l := newLab(t, 1, rules.Latest())
+	job := l.wait(l.submit(source, nil))
+	l.wantSame(job, l.changed(source, "abc def", "ab cd ef"))
+	for _, batches := range []string{"abc defg", "aXc defg"} {
+		if job = l.wait(l.continued(job, l.changed(source, "abc def", batches))); job.Result.GetJson() != "true" {
+			t.Errorf("with %s, the outcomes are in order: %s %s", batches, job.Result.GetJson(), job.Error)
+		}
+	}
+}

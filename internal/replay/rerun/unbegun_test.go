@@ -11,10 +11,11 @@ import (
 func TestOnlyCommandsThatADeadAgentMayHaveBegunAreUnknown(t *testing.T) {
 	const source = `
 def sample():
-    w = book("p/0", 60.0)
+    w, later = book("p/0", 60.0), book("p/1", 1.0, at = now() + 600)
     for _ in range(2):
         sleep(0.1)
         run(w, "x", wait = False, once = True)
+    run(later, "y", wait = False)
     return [recv(kind = "result").error for _ in range(2)]
 
 def main(args):

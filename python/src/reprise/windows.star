@@ -10,8 +10,9 @@ LONGEST_IDLE = 60.0
 RECLAIM_LEAD = 0.1
 MOMENT = 0.001
 
-# An agent's successor keeps its devices closed for a few seconds. A window whose place was not kept must begin after that.
-SUCCESSORS_DELAYS = (1.0, 3.0, 6.0)
+# An agent's successor keeps its devices closed for a few seconds, and others' turns may follow. A window whose place was not kept waits for that.
+RECLAIM_PATIENCE = 120.0
+RECLAIM_PAUSE = 1.0
 
 # A window moves by a second or more. A result that seems less early shows only that an epoch has one time.
 LEAST_MOVE = 0.1
@@ -73,10 +74,11 @@ def reclaim(state, args, to):
     if state["lost"] == "window_ended" and refresh(state["revoked"]).ok:
         return exchange(state["revoked"], seconds, state["end"], to)
     if args["at"] or state["start"] <= now():
-        window = book(device, seconds, at = start, at_least = MOMENT, to = to)
-        for delay in SUCCESSORS_DELAYS:
-            if window.error in ("time_taken", "late") and seconds - delay >= RECLAIM_LEAD:
-                window = book(device, seconds - delay, at = start + delay, at_least = MOMENT, to = to)
+        window, until = book(device, seconds, at = start, at_least = MOMENT, to = to), min(start + RECLAIM_PATIENCE, state["end"] - 3 * RECLAIM_PAUSE)
+        while window.error in ("time_taken", "late") and now() < until:
+            sleep(RECLAIM_PAUSE)
+            start = now() + RECLAIM_PAUSE
+            window = book(device, max(state["end"] - start - MOMENT, MOMENT), at = start, at_least = MOMENT, to = to)
     else:  # it may have been brought forward, to a time that the session has not seen
         window = book(device, seconds, to = to)
     return window if window.ok else None

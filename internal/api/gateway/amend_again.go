@@ -120,18 +120,24 @@ func (g *Gateway) amendAgain(ctx context.Context, id uint64, notices []archive.A
 // lostAmendment returns what a job lacks of its notices, which are in order, or nil. That gives no access and ends no hold.
 // It takes the job to their last revision, so that they undo nothing that comes after it.
 func lostAmendment(job *reprisev1.Job, notices []archive.Amendment) *journalpb.Amendment {
-	lost, revision := new(reprisev1.AmendJobRequest), job.Revision
+	lost, revision, holds := new(reprisev1.AmendJobRequest), job.Revision, map[string]bool{}
 	for _, n := range notices {
-		if c := n.Change; n.Submitted == submissionOf(job) && c.GetRevision() >= job.Revision {
-			lost.Unshare, lost.ReadableBy = append(lost.Unshare, c.Unshare...), append(lost.ReadableBy, among(c.ReadableBy, job.Spec.GetSharedWith())...)
-			lost.Hold, revision = cmp.Or(c.Hold, lost.Hold), c.GetRevision()
+		c := n.Change
+		if n.Submitted != submissionOf(job) || c.GetRevision() < job.Revision && !n.Foreign || c.GetRevision() == job.Revision && !n.Foreign && changesNothing(grid.AmendmentOf(job, c), job) {
+			continue
+		}
+		lost.Unshare, lost.ReadableBy = append(lost.Unshare, c.Unshare...), append(lost.ReadableBy, among(c.ReadableBy, job.Spec.GetSharedWith())...)
+		if revision = max(revision, c.GetRevision()); c.GetHold() {
+			holds[n.Lineage] = true
+		} else if c.Hold != nil {
+			delete(holds, n.Lineage)
 		}
 	}
 	if job.Members != nil { // To make a reader of a name would give it the members that it has lost.
 		lost.Unshare, lost.ReadableBy = append(lost.Unshare, lost.ReadableBy...), nil
 	}
-	if lost.Unshare = grid.Without(lost.Unshare); !lost.GetHold() || job.Expired {
-		lost.Hold = nil
+	if lost.Unshare = grid.Without(lost.Unshare); len(holds) > 0 && !job.Expired {
+		lost.Hold = new(true)
 	}
 	next := amendmentOf(job, lost)
 	if revision == job.Revision && changesNothing(next, job) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
@@ -20,8 +21,11 @@ import (
 // a lineage reads only those of the others, until it has noted in its own that it has heeded them.
 const amendmentsFolder = "amendments/"
 
-// amendmentName matches a job's time of submission and a checksum, and no temporary file.
-var amendmentName = regexp.MustCompile(`^\d+-[0-9a-f]{16}$`)
+// knowsPrefix and another lineage name the note that a lineage has at some time heeded that one's.
+const knowsPrefix = "knows-"
+
+// amendmentName matches such a note, or a job's time of submission and a checksum, and no temporary file.
+var amendmentName = regexp.MustCompile(`^(\d+|knows)-([0-9a-f]{16}|root)$`)
 
 // Amendment is the notice of a change to a job that must outlast a recovery.
 type Amendment struct {
@@ -29,6 +33,9 @@ type Amendment struct {
 	Submitted uint64
 	// Change has the job's revision after it.
 	Change *reprisev1.AmendJobRequest
+	// A reader is told whose it is, and whether that lineage's revisions say nothing of its own, as it neither descends from it nor has heeded it.
+	Lineage string
+	Foreign bool
 }
 
 // PostAmendments writes notices for the archive's reader.
@@ -61,7 +68,15 @@ func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) err
 	if _, err := a.readersStanding(ctx); err != nil {
 		return err
 	}
-	keys, err := a.amendmentKeys(ctx, a.Lineage())
+	keys, err := a.amendmentKeys(ctx)
+	line, known := a.line(), map[string]bool{}
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		other, isNote := strings.CutPrefix(path.Base(key), knowsPrefix)
+		if isNote && slices.Contains(line, posterOf(key)) {
+			known[other] = true
+		}
+		return isNote || posterOf(key) == a.Lineage()
+	})
 	if len(keys) == 0 {
 		return err
 	}
@@ -73,7 +88,8 @@ func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) err
 	for i, key := range keys {
 		steps[i] = func() error {
 			submitted, _ := leadingNumber(path.Base(key))
-			notices[i] = Amendment{submitted, new(reprisev1.AmendJobRequest)}
+			poster := posterOf(key)
+			notices[i] = Amendment{submitted, new(reprisev1.AmendJobRequest), poster, line != nil && !known[poster] && !slices.Contains(line, poster)}
 			if err := a.readMessage(ctx, key, notices[i].Change); IsLoss(err) {
 				slog.Warn("the notice of an unshare or a hold cannot be read; repeat any that this history may have lost", "object", key)
 			} else if err != nil {
@@ -86,18 +102,40 @@ func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) err
 		return err
 	}
 	notices = slices.DeleteFunc(notices, func(n Amendment) bool { return n.Change.Job == 0 })
-	if err := heed(notices); err != nil || len(notices) < len(keys) {
+	if err := heed(notices); err != nil || line == nil {
 		return err
 	}
-	_ = a.mark(ctx, heeded) // It only saves time.
+	// Without these notes they are only heeded again.
+	for _, key := range slices.CompactFunc(slices.Clone(keys), func(a, b string) bool { return posterOf(a) == posterOf(b) }) {
+		_ = a.mark(ctx, path.Join(amendmentsFolder, a.Lineage(), knowsPrefix+posterOf(key)))
+	}
+	if len(notices) == len(keys) {
+		_ = a.mark(ctx, heeded)
+	}
 	return nil
 }
 
-// amendmentKeys lists the notices of all lineages but one, in order.
-func (a *Archive) amendmentKeys(ctx context.Context, except string) (keys []string, _ error) {
+func posterOf(key string) string { return path.Base(path.Dir(key)) }
+
+// line returns the reader's lineage and its ancestors, or nil if the node has yet to learn those.
+func (a *Archive) line() []string {
+	if a.reader == nil || a.reader.Origin() == nil {
+		return nil
+	}
+	line := []string{a.Lineage()}
+	for origin := a.reader.Origin(); origin != nil; origin = origin.Before {
+		for _, ancestor := range append([]string{origin.Lineage}, origin.Ended...) {
+			line = append(line, LineageOf(&journalpb.ClusterName{Lineage: ancestor}))
+		}
+	}
+	return line
+}
+
+// amendmentKeys lists the notices and notes of all lineages, in order.
+func (a *Archive) amendmentKeys(ctx context.Context) (keys []string, _ error) {
 	lineages, err := a.list(ctx, amendmentsFolder)
 	for _, lineage := range lineages {
-		if lineage == except || lineage != Root && !isDrawn(lineage) {
+		if lineage != Root && !isDrawn(lineage) {
 			continue
 		}
 		names, err := a.list(ctx, amendmentsFolder+lineage+"/")
@@ -116,7 +154,7 @@ func (a *Archive) amendmentKeys(ctx context.Context, except string) (keys []stri
 
 // InheritAmendments copies the notices of the archive that a cluster is restored from.
 func (a *Archive) InheritAmendments(ctx context.Context, from *Archive) error {
-	keys, err := from.amendmentKeys(ctx, "")
+	keys, err := from.amendmentKeys(ctx)
 	if err != nil {
 		return err
 	}

@@ -44,8 +44,14 @@ func (a *Archive) lastSweep(ctx context.Context) (*historypb.Horizon, error) {
 	for holder := a; err == nil && holder != nil && holder.location == a.location; _, holder = holder.descent() {
 		err, others = holder.connect(ctx), slices.DeleteFunc(others, func(id string) bool { return id == holder.Lineage() })
 	}
-	if err != nil || len(others) > 0 {
+	if err != nil {
 		return nil, err
+	}
+	for _, other := range others {
+		origin, err := a.originOf(ctx, other)
+		if origin.GetLineage() != a.Lineage() && !slices.Contains(origin.GetEnded(), a.Lineage()) {
+			return nil, err
+		}
 	}
 	return h, nil
 }

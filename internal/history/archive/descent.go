@@ -146,7 +146,10 @@ func (a *Archive) CheckCuts(ctx context.Context, cuts []*historypb.Position) err
 	for i, cut := range cuts {
 		lane := model.LaneID(i)
 		listed, err := a.listEnd(ctx, lane)
-		for count := listed.count; err == nil && count > 0 && cut.GetIndex() > 0; count-- {
+		for count := listed.count; err == nil && cut.GetIndex() > 0; count-- {
+			if count == 0 {
+				return errBehindHorizon
+			}
 			segment, unread := a.Summary(ctx, lane, count-1)
 			if err = unread; err == nil && segment.Start.Index <= cut.Index {
 				break

@@ -50,6 +50,8 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 			recent, sharedAgain, array := submit(nil, ""), submit(nil, ""), submit(new(reprisev1.Array), "[{}, {}]")
 			w.change(sharedAgain, &reprisev1.AmendJobRequest{Unshare: eve})
 			w.change(sharedAgain, &reprisev1.AmendJobRequest{ReadableBy: eve})
+			w.change(array, &reprisev1.AmendJobRequest{Unshare: []string{"ada"}})
+			w.change(array+2, &reprisev1.AmendJobRequest{ReadableBy: []string{"ada"}})
 			wantHeld, putBack := w.remember(forgotten), w.stopAndCopy()
 			before := w.objects.Objects()
 
@@ -57,7 +59,7 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 			w.objects.SetFault(hungAt("amendments/"))
 			w.change(forgotten, &reprisev1.AmendJobRequest{Unshare: eve, Hold: new(true)})
 			w.objects.SetFault(nil)
-			historytest.Eventually(t, "the notice", func() bool { return len(w.keys("^amendments/")) == 2 })
+			historytest.Eventually(t, "the notice", func() bool { return len(w.keys("^amendments/")) == 3 })
 			w.change(recent, &reprisev1.AmendJobRequest{SharedWith: eve, Hold: new(true)})
 			w.change(recent, &reprisev1.AmendJobRequest{Unshare: eve, ReadableBy: bob, Hold: new(false)})
 			w.change(array+1, &reprisev1.AmendJobRequest{Unshare: bob})
@@ -82,7 +84,7 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 			c.AcceptLoss, c.Rewind = false, false
 			want := map[uint64]string{
 				forgotten: "[bob] [] true", recent: "[] [bob] false", sharedAgain: "[bob] [eve] false",
-				array: "[bob] [] true", array + 1: "[] [] true", array + 2: "[bob] [] true",
+				array: "[bob] [] true", array + 1: "[] [] true", array + 2: "[bob] [ada] true",
 			}
 			c.wantMarks(want)
 
@@ -98,6 +100,31 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 			wantHeld(c)
 		})
 	}
+}
+
+func TestACousinsUnshareAndHoldAreRepeatedOnceWhateverTheirRevision(t *testing.T) {
+	t.Parallel()
+	w, eve := &world{keepLocal: time.Hour}, []string{"eve"}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	job, putBackOld := w.Wait(w.Submit(large, &reprisev1.JobSpec{ReadableBy: eve})).Id, w.copyFolders()
+	for _, text := range []string{"once", "twice"} {
+		w.change(job, &reprisev1.AmendJobRequest{Tags: map[string]string{"tagged": text}})
+	}
+	putBackBetter, parent := w.stopAndCopy(), w.lineageInFolders()
+	putBackOld()
+	w.startAcceptingLoss(true)
+	w.change(job, &reprisev1.AmendJobRequest{Unshare: eve, Hold: new(true)})
+	putBackBetter()
+	w.lineage = parent
+	w.startAcceptingLoss(false)
+	w.wantMarks(map[uint64]string{job: "[] [] true"})
+
+	w.change(job, &reprisev1.AmendJobRequest{ReadableBy: eve})
+	w.secure()
+	w.Stop(w.Nodes()...)
+	w.startAcceptingLoss(false)
+	w.wantMarks(map[uint64]string{job: "[] [eve] true"})
 }
 
 func TestAnUnshareOutlastsAmendmentsThatAreMadeWithoutTheArchive(t *testing.T) {

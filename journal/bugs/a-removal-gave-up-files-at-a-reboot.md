@@ -12,4 +12,4 @@
 
 **Cost.** Several moves of one lane copy its files in turn. If the node dies for good meanwhile, `drain`, `remove` or `replace` must be run again, and says so.
 
-**Limit.** A command that begins while the node is down takes it for dead. So do callers of `ChangeTopology` itself. That matters for a sole replica.
+**Limit.** A command that begins while the node is down takes it for dead. So do callers of `ChangeTopology` itself. That matters for a sole replica, which leaves its lane before its files follow: see the marked `TestARemovalWaitsForASoleReplicaThatWentDownWithItsFiles`.

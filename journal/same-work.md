@@ -28,7 +28,7 @@ A resume compares no files or environment variables, since a step is where a scr
 | The file | The resume |
 |---|---|
 | Is over 1 MiB, and was replaced before anything looked at it | Does without that version |
-| Is missing, is as a recorded step left it, or was written anew by this start | Puts it back, or if it was not kept, runs the step again |
+| Is missing, is as this step found it or a recorded one left it, or was written anew by this start | Puts it back, or if it was not kept, runs the step again |
 | Was updated by the step, and has changed since | Leaves it, as it may hold another job's rows |
 | Is anything else | Runs the step again, and drops an addition that the file already had, byte for byte |
 
@@ -47,7 +47,7 @@ Each step, and the code outside steps, logs a mark of what it found in a file wh
 | Reads after a skipped step | A later step has marked it | At once |
 
 A mark before an addition waits for the journal, which costs one round trip for each step and file. Runners start in a new folder, and log none.
-Unseen are files outside the script's folders, hidden ones, what other programs and compiled code read or update, and a doubled file's copy or renamed folder. An update after the last request [cannot be judged](limits.md#a-counter-and-a-checkpoint).
+Unseen are files outside the script's folders, hidden ones, what other programs and compiled code read or update, a doubled file's copy or renamed folder, and updates of a file that stays open, or is touched or renamed first. An update after the last request [cannot be judged](limits.md#a-counter-and-a-checkpoint).
 
 ## Seeds
 

@@ -108,6 +108,17 @@ CASES = {
         "a b c",
     ),
     "a counter after the last request": ("put(get() + 1), crash(); print(get())", "1"),
+    "a file that a step makes anew for a program": (
+        "def point(n): found[n] = n + 1; put(n + 1)\n"
+        "found, _ = np.zeros(3), get()\n"
+        "seen = [reprise.step(point)(n) or subprocess.getoutput('cat ol?') for n in range(3)]; stop(); print(*seen)",
+        "1 2 3",
+    ),
+    "a counter that stays open": ("m = np.memmap('old'); m[0] += 1; m.flush(), stop(); print(chr(m[0]))", "1"),
+    "a cut-off step's timed rows under a header": (
+        "os.path.exists('rows') or add('n'); reprise.step(lambda: [add(time.time()), crash()])(); print(len(rows()))",
+        "2",
+    ),
 }
 # Each has the file for which a resume in place stops.
 STOPS = dict.fromkeys(["a large file's second step", "a large file's third step"], "sum.npy")
@@ -122,6 +133,8 @@ STOPS |= dict.fromkeys(
 )
 STOPS |= dict.fromkeys(["a renamed file", "a program's rows", "an array's bytes", "one handle for both"], "rows")
 KNOWN = {
+    "a counter that stays open": "'2'",
+    "a cut-off step's timed rows under a header": "'3'",
     "work that a file stands for": "its record",
     "a counter after the last request": "'2'",
 }
@@ -265,3 +278,19 @@ def test_a_resume_passes_a_step_whose_large_source_is_gone_and_whose_output_was_
         def convert(): pathlib.Path("new").write_text(open("raw").read().upper()), os.remove("raw")
         convert(), os.rename("new", "done"), client.devices(), crash()
     """)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "[reprise.step(lambda n: put(get() + n))(n) for n in (1, 2)], stop(); print(get())",
+        "get(), add(time.time(), 'old'), put([0, *open('old')]), stop(); print(len(get()))",
+        "bad = reprise.step(lambda: 'FOLDER/old')(); stop(); print(3 * (bad == 'FOLDER/old'))",
+    ],
+)
+def test_a_resume_goes_on_among_copies_of_the_files_with_which_the_job_began(scripts, tmp_path, source):
+    (scripts.folder / "old").write_text("0\n")
+    first = scripts.run(HEAD + source.replace("FOLDER", str(scripts.folder)))
+    (tmp_path / "old").write_text("0\n")
+    last = scripts.resume(first.job, folder=tmp_path)
+    assert last.lines == ["3"], last.stderr

@@ -2,10 +2,15 @@
 
 import os
 import re
+import sys
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
 from typing import Any
 
 from .contents import homes
+from .versions import unwatched
 
 _MAX_PATH = 4096
 _earlier: dict[str, str] = {}
@@ -19,11 +24,23 @@ def existing(path: str) -> str:
     return path
 
 
+@cache
+def _named_in(folder: str) -> set[str]:
+    """Returns the paths in a folder that the script or its arguments spell out. Those do not follow it."""
+    with suppress(OSError, IndexError), unwatched():
+        text = "\n".join([*sys.argv[1:], os.fsdecode(Path(sys.argv[0]).read_bytes())])
+        names = re.findall(re.escape(folder) + r"""(?:/[^/'"\n*?{%[]*)*(?=[/'"\n])""", text)
+        return {each.rstrip(os.sep) + os.sep for each in names}
+    return set()
+
+
 def moved(path: str, existed: int, old_homes: Sequence[str]) -> str:
     """So many characters of the path ``existed``. It stays if only the old folder has those."""
     pairs = [(old, new) for old, new in zip(old_homes, homes, strict=False) if (path + os.sep).startswith(old + os.sep)]
     old, new = max(pairs, key=lambda pair: len(pair[0]), default=("", ""))
     if old == new or (os.path.lexists(path[:existed]) and not os.path.lexists(new + path[len(old) : existed])):
+        return path
+    if any((path + os.sep).startswith(each) for each in _named_in(old)) and os.path.lexists(path[:existed]):
         return path
     _earlier[there := new + path[len(old) :]] = path
     return there

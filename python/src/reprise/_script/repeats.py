@@ -11,6 +11,7 @@ import traceback
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import datetime
+from functools import lru_cache
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,7 +19,17 @@ from typing import Any, NamedTuple
 from .._wire import Json
 from . import contents, host
 from .strands import MAIN, Strand, here
-from .versions import GONE, OF_FOLDERS, Version, descriptors_of, homes_of, unwatched, version_of
+from .versions import (
+    GONE,
+    OF_FOLDERS,
+    Descriptors,
+    Version,
+    descriptors,
+    descriptors_of,
+    homes_of,
+    unwatched,
+    version_of,
+)
 
 _SETTING = host.SETTING.get("marks") or {}
 IS_ON = bool(_SETTING) and host.FORMAT >= 3
@@ -30,6 +41,8 @@ FOLLOWS = IS_ON and bool(_SETTING["follows"])
 _PASSING = ("makedirs", "mkdir", "realpath", "resolve")
 # A mark has the time of a larger file in place of its hash, and a larger database's rows are not compared.
 _MAX_COMPARED_BYTES = 16 << 20
+# A process hashes a file of up to this size once, so that a copy from before the job is known.
+_MAX_HASHED_BYTES = 1 << 30
 _MAX_SOUGHT_BYTES = 4096
 
 
@@ -47,6 +60,9 @@ _read: set[Path] = set()
 _removed: set[Path] = set()
 _stale: set[Path] = set()
 """Has the files that the script has read as an earlier start left them."""
+_sound: set[Path] = set()
+"""Has those that have proved to be as the earlier start found them."""
+_updated: set[Path] = set()
 _ahead: set[Path] = set()
 """Has those that have changed since the last step that this start has passed."""
 _updates: dict[Path, _Update] = {}
@@ -204,7 +220,7 @@ def reads(path: Path) -> None:
 
 def _note_read(path: Path) -> None:
     _read.add(path)
-    if FOLLOWS and _is_old(path):
+    if FOLLOWS and path not in _sound and _is_old(path):
         _stale.add(path)
 
 
@@ -286,14 +302,17 @@ def updates(path: Path, *, is_database: bool = False) -> None:
         return
     _settle(path)
     _note_read(path)
-    if not _size(path):
+    is_new = path not in _updated
+    _updated.add(path)
+    if not _size(path) or (is_new and not _is_old(path)):  # An addition since the read has been judged as such.
         _stale.discard(path)
     is_repeated, stale = path in _stale and _ask("behind", path), ""
     if is_first := _is_first("updates", path):
         if not is_repeated:
-            _ask("mark", path, kind="updates", state=_state(path))
-        elif _ask("earlier", path, kind="updates") == _state(path) and not _size(_log_of(path)):
-            _stale.discard(path)
+            state = _strand().found[path] = _state(path, _MAX_HASHED_BYTES if is_new else _MAX_COMPARED_BYTES)
+            _ask("mark", path, kind="updates", state=state)
+        else:
+            is_as_found(path, _ask("earlier", path, kind="updates"))
     if is_repeated and path in _stale:
         stale = _content(path, is_database=is_database)
         if stale and host.tell("origin", name=stale)["answer"] == "input":
@@ -311,9 +330,26 @@ def _versions(path: Path) -> list[Version | None]:
     return [version_of(each, follows=True) for each in (path, _log_of(path))]
 
 
-def _state(path: Path) -> str:
+def is_as_found(path: Path, state: str) -> bool:
+    """Says whether a file is as it was before an update, which it therefore lacks."""
+    now = IS_ON and state and _state(path, _MAX_COMPARED_BYTES if " " in state else _MAX_HASHED_BYTES)
+    if not now or now != state or _size(_log_of(path)):
+        return False
+    _stale.discard(path)
+    _sound.add(path)
+    return True
+
+
+def _state(path: Path, most_bytes: int = _MAX_COMPARED_BYTES) -> str:
     it = version_of(path, follows=True) or OF_FOLDERS
-    return f"{it.size} {it.changed_ns}" if it.size > _MAX_COMPARED_BYTES else str(_ask("hash", path))
+    if it.size > most_bytes:
+        return f"{it.size} {it.changed_ns}"
+    return (_hash if it.changed_ns < _SETTING["began_ns"] else _hash.__wrapped__)(path, it)
+
+
+@lru_cache(64)
+def _hash(path: Path, _version: Version) -> str:
+    return str(_ask("hash", path))
 
 
 def _content(path: Path, *, is_database: bool) -> str:
@@ -329,17 +365,19 @@ def _content(path: Path, *, is_database: bool) -> str:
     return str(_ask("hash", path))
 
 
-def _settle(path: Path) -> None:
+def _settle(path: Path, among: Descriptors | None = None) -> None:
     if (opened := _opened.get(path)) and _size(path) > opened[0] and _opened.pop(path, None):
         _judge_addition(path, *opened)
-    _judge_update(path)
+    _judge_update(path, among)
 
 
-def _judge_update(path: Path) -> None:
+def _judge_update(path: Path, among: Descriptors | None) -> None:
     """An update may be repeated if it changes nothing, or leaves the file as it once was at this point."""
     if not (it := _updates.get(path)):
         return
-    is_changed, is_open = _versions(path) != it.versions, bool(descriptors_of(path))
+    is_changed, is_open = _versions(path) != it.versions, bool(descriptors_of(path, among))
+    if is_open and not it.stale and it.strand is _strand():  # It may stay open for good, and is not worth a mark.
+        _updates.pop(path, None)
     if is_open and not (is_changed and it.is_database):  # To stop now would leave the file half written.
         return
     if (is_changed or it.strand is _strand()) and _updates.pop(path, None) is it and is_changed:
@@ -356,8 +394,9 @@ def _judge_update(path: Path) -> None:
 
 
 def settle() -> None:
+    among = descriptors() if _updates else None
     for path in *_opened, *_updates:
-        _settle(path)
+        _settle(path, among)
 
 
 def install() -> None:

@@ -63,16 +63,25 @@ def version_of(path: Path, *, follows: bool = False) -> Version | None:
     return None
 
 
-def descriptors_of(path: Path) -> set[int]:
-    """Returns those by which this process has a file open."""
-    found = set()
+Descriptors = dict[tuple[int, int], set[int]]
+
+
+def descriptors() -> Descriptors:
+    """Returns this process's, by device and inode."""
+    found: Descriptors = {}
     with suppress(OSError), unwatched():
-        wanted = path.stat()
         for each in list(Path("/dev/fd").iterdir()):
             with suppress(OSError):
-                if os.path.samestat(os.fstat(int(each.name)), wanted):
-                    found.add(int(each.name))
+                it = os.fstat(int(each.name))
+                found.setdefault((it.st_dev, it.st_ino), set()).add(int(each.name))
     return found
+
+
+def descriptors_of(path: Path, among: Descriptors | None = None) -> set[int]:
+    with suppress(OSError), unwatched():
+        it = path.stat()
+        return (among or descriptors()).get((it.st_dev, it.st_ino), set())
+    return set()
 
 
 def read(path: Path, start: int | None, size: int) -> bytes:

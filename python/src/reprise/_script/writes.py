@@ -43,7 +43,7 @@ EVENTS = {*_CHANGES, *_STARTS}
 _ANY_USE = {*_STARTS, "os.fork", "os.posix_spawn", "os.listdir", "os.scandir"}
 _HEARD = EVENTS | _ANY_USE
 # Two runs of a step that leave the same file may differ in these.
-_APART = {"at": None, "id": None, "updates": None, "base": None}
+_APART = {"at": None, "id": None, "updates": None, "base": None, "found": None}
 
 script_pid = 0
 """That of the script's first process."""
@@ -92,6 +92,7 @@ class Watch:
         self._opened: set[Path] = set()
         self._updated: set[Path] = set()
         """Has those whose new content may build on the old."""
+        self._found = host.strand().found
         self._pid, self._counts = os.getpid(), Counter[Path]()
         self._texts: dict[Path, bytearray] = {}
         """Has the start of what it has itself written to each text file."""
@@ -156,6 +157,8 @@ class Watch:
             change: Json = {"home": home, "name": name, "start": start, "size": size, "mode": mode}
             change |= {"state": state_of(path, start, size), "at": at or time.time_ns() - TICK_NS}
             change |= {"updates": True} if path in self._updated else {}
+            if path in self._updated and self._found.get(path):
+                change["found"] = self._found[path]
             with suppress(OSError):
                 if change["state"] == FOLDER:
                     kept.append(b"")
@@ -216,6 +219,7 @@ class Watch:
         return (
             is_small
             and path in self._before
+            and path in self._updated
             and repeats.is_stale(path)
             and read(path, 0, it.size) in self._texts.values()
         )
@@ -351,6 +355,8 @@ def _remedy(change: Json) -> Literal["none", "restore", "run"]:
         return "none"
     if start is not None or state in (GONE, FOLDER) or not stat.S_ISREG(change["mode"]):
         return "restore" if is_kept else "run"
+    if _is_left_over(path, change["at"]) and repeats.is_as_found(path, change.get("found", "")):
+        _found[path], _put[path], is_put = -1, now, True  # It is a copy from before the step.
     is_later, updates = _is_left_over(path, change["at"]), change.get("updates")
     if is_kept and (is_put or not (is_later or updates) or _origin(state) == "step"):
         return "restore"

@@ -39,7 +39,8 @@ type test struct {
 	holds func(value) bool
 }
 
-// In begins a search. An alternative's conditions on devices and settings must hold for one and the same use, and those on faults for one fault.
+// In begins a search. An alternative's conditions on devices and settings must hold for one and the same use, and those on faults for one fault,
+// unless it names several.
 func (q Query) In(src Source) *Search {
 	s := &Search{src: src, named: paths{}}
 	for _, conditions := range q {
@@ -67,21 +68,26 @@ func (q Query) In(src Source) *Search {
 	return s
 }
 
-// rivals reports whether two conditions each name a value of one field, as in `device = a/0 and device = b/0`.
-// Those cannot be meant of one use or fault. Each needs its own, and any of these may meet the other conditions.
-func (c *condition) rivals(other *condition) bool {
-	return c != other && c.field == other.field && c.operator == equal && other.operator == equal
+// names reports whether a condition names one device, or one fault.
+func (c *condition) names() bool {
+	return c.operator == equal && (c.field == deviceField || c.field == faultField)
 }
 
-// groupsOf returns the sets of conditions for each of which a job needs a use, or a fault.
+// groupsOf returns the sets of conditions for each of which a job needs a use, or a fault: one for each that is named.
+// Any other condition goes with the name before it, or else with the first.
 func groupsOf(conditions []*condition) (groups [][]*condition) {
+	at, places := 0, map[string]int{}
 	for _, c := range conditions {
-		if slices.ContainsFunc(conditions, c.rivals) {
-			groups = append(groups, []*condition{c})
+		if c.names() {
+			if _, known := places[string(c.text)]; !known {
+				places[string(c.text)] = len(places)
+			}
+			at = places[string(c.text)]
 		}
-	}
-	if len(groups) < len(conditions) {
-		groups = append(groups, conditions)
+		if at == len(groups) {
+			groups = append(groups, nil)
+		}
+		groups[at] = append(groups[at], c)
 	}
 	return groups
 }
@@ -117,8 +123,7 @@ func (t test) passedBy(fill func(*sink)) (passed bool) {
 }
 
 func allHold(conditions []*condition, fill func(*sink)) bool {
-	held := slices.DeleteFunc(slices.Clone(conditions), func(c *condition) bool { return !test{c.field, c.holds}.passedBy(fill) })
-	return !slices.ContainsFunc(conditions, func(c *condition) bool { return !slices.Contains(held, c) && !slices.ContainsFunc(held, c.rivals) })
+	return !slices.ContainsFunc(conditions, func(c *condition) bool { return !test{c.field, c.holds}.passedBy(fill) })
 }
 
 // useMeets holds for the uses that a job's list leaves out, since whoever looks for spoilt results must miss none.

@@ -110,7 +110,18 @@ func (p *parser) all() Query {
 	for p.skip("and") {
 		q = p.product(q, p.one())
 	}
+	for _, conditions := range q {
+		leadWithName(conditions, deviceField)
+		leadWithName(conditions, faultField)
+	}
 	return q
+}
+
+// leadWithName moves the first name in a field to the front, so that no name before these conditions' brackets takes any of them.
+func leadWithName(conditions []*condition, field string) {
+	for at := slices.IndexFunc(conditions, func(c *condition) bool { return c.names() && c.field == field }); at > 0; at-- {
+		conditions[at-1], conditions[at] = conditions[at], conditions[at-1]
+	}
 }
 
 func (p *parser) product(left, right Query) (both Query) {

@@ -64,6 +64,9 @@ var verdicts = map[string]bool{
 	"fault = 6": true, "fault.reason = device_crash and fault.device = a/0": true, "fault.reason = program_error and fault.device = a/0": false,
 	"device = a/0 and device = b/0": true, "device = a/0 and device = c/0": false, "fault = 5 and fault = 6": true, "fault = 5 and fault = 7": false,
 	"device = a/0 and device = b/0 and settings.error > 0.05": true, "device = a/0 and device = a/0 and settings.error > 0.05": false,
+	"(device = a/0 and settings.error > 0.05) and device = b/0": false, "device = b/0 and (settings.error > 0.05 and device = a/0)": false,
+	"device = a/0 and (settings.error > 0.05 and device = b/0)": true, "device = a/0 and settings.error < 0.05 and device = b/0 and settings.error > 0.05": true,
+	"(fault.reason = program_error and fault.device = a/0) and (fault.reason = program_error and fault.device = a/0)": false,
 	"hold": false, "hold = False": true, "hold != true": true,
 	"id = 1 and id = 2 or id = 7": true, "id = 1 and (id = 2 or id = 7)": false,
 }

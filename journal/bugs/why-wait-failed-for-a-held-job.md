@@ -10,4 +10,4 @@
 
 **Test.** `TestWhyWaitAnswersForAJobBehindTheHorizon`.
 
-**Cost and limits.** How long such a job waited, and behind whom, is not shown.
+**Cost and limits.** How long such a job waited, and behind whom, is not shown. Nor is a request that got no answer: a second tester saw an earlier grant given for one. So a job that is live or was cancelled still gets the error, unless a reservation is named (`TestWhyWaitGivesNoEarlierGrantForAnExpiredRequest`).

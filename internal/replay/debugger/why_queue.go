@@ -94,15 +94,20 @@ func (w *walk) wait(job *reprisev1.Job, request *reprisev1.WhyRequest) (move, er
 }
 
 // expiredWait goes by a kept job's own log, which has the answers to its requests, but nothing of the queue.
+// It does not show a request that got no answer, as the last one of a job that is live or was cancelled may well be.
 func (w *walk) expiredWait(job *reprisev1.Job, request *reprisev1.WhyRequest, through model.Epoch, expired error) (move, error) {
+	expired = fmt.Errorf("no job keeps the queue's log, and %w", expired)
+	if request.Reservation == nil && (job.EndEpoch == 0 || job.State == reprisev1.JobState_JOB_STATE_CANCELLED) {
+		return nil, fmt.Errorf("%w%s", expired, with("", "; the job now waits for %s", job.WaitingFor))
+	}
 	found, err := w.findLast(w.ctx, job, request.Part, through, ofKind(record.KindReservation, func(r *reprisev1.Record) bool {
 		e := r.GetReservation()
 		return e.Kind <= reprisev1.ReservationEvent_KIND_REFUSED && e.Id == *cmp.Or(request.Reservation, &e.Id)
 	}))
 	if found == nil {
-		return nil, cmp.Or(err, fmt.Errorf("no job keeps the queue's log, and %w", expired))
+		return nil, cmp.Or(err, expired)
 	}
-	w.addText(found.Epoch, "queue", "the queue's log has expired, so only the answer to its last request is known")
+	w.addText(found.Epoch, "queue", "the queue's log has expired, so only the last answer that the job got in that time is known")
 	return w.record(*found, wholeRecord), err
 }
 

@@ -2,6 +2,7 @@ package debugger_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -29,4 +30,14 @@ func TestWhyWaitAnswersForAJobBehindTheHorizon(t *testing.T) {
 	e, err := debugger.NewSession(src, records.New(src), nil).Why(t.Context(), p.Jobs[id], &reprisev1.WhyRequest{What: "wait"})
 	p.must(err)
 	p.wantChain(e, "expired", "queue: the queue's log has expired", "reservation: was granted", "expired: ")
+}
+
+func TestWhyWaitGivesNoEarlierGrantForAnExpiredRequest(t *testing.T) {
+	p := newPast(t)
+	id := p.begin("ada", "def main(args):\n    for _ in range(20):\n        book('quantum', 3000, queue = True)\n    recv()\n", nil)
+	src := expired{readable{p.Journal}}
+	e, err := debugger.NewSession(src, records.New(src), nil).Why(t.Context(), p.Jobs[id], &reprisev1.WhyRequest{What: "wait"})
+	if !errors.Is(err, history.ErrExpired) {
+		t.Errorf("got %v and %v, want the error that the queue's log has expired", e, err)
+	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** Under semantics 5, the grid asks each new member's cells for a word, with a `settle`. A member that stays silent past its grace or the next time, and for about 5 s, is cancelled. It has no window by then. The schedule starts nothing until that member has ended, and then makes up the latest time.
 
+A second tester found that a time could be missed for a silent member that was then withdrawn, so that neither ran. Such a time now stays due until that member is heard (`TestATimeWaitsToLearnWhetherTheLastMemberHasBegun`).
+
 Holding starts while the hash chain lags would have been simpler, but one dead lane would then stop every schedule, and a member that began just as the workers failed would still run late.
 
 **Test.** `TestAfterAnOutageOfWorkersOnlyTheLatestTimeRuns` and `TestAMemberThatAnswersOutlivesAnotherLanesOutage`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only failed and terminated members were tried again, and at once, so a missing service would have used up those tries too.
 
-**Fix.** Under semantics 5, a refused member is tried again. While a linked service is missing, a retry waits until a minute after the item's last try.
+**Fix.** Under semantics 5, a refused member is tried again. While a linked service is missing or ending, a retry waits until a minute after the item's last try.
 
-**Test.** `TestARetryWaitsAWhileForItsService`.
+**Test.** `TestARetryWaitsAWhileForItsService` and `TestARetryWaitsForAServiceThatIsFinishing`.
 
 **Cost and limits.** An array whose service is gone for good fails a minute later for each retry. The wait ends early if a busy grid has forgotten the last try.

@@ -93,7 +93,7 @@ func (g *Grid) startPlanned() {
 
 // startNext returns the bytes of the start that it has made, or 0 if the plan must wait.
 func (g *Grid) startNext(p *plan) int {
-	if p.job.plan == nil || p.next() == 0 || model.Time(p.Paced) >= g.now() || p.spec().Schedule != nil && g.clockInDoubt() || p.withdrawn() > 0 || g.awaitsService(p) {
+	if p.job.plan == nil || p.next() == 0 || model.Time(p.Paced) >= g.now() || g.holdsTime(p) || g.awaitsService(p) {
 		return 0
 	}
 	id := p.next()
@@ -220,7 +220,10 @@ func (g *Grid) awaitsService(p *plan) bool {
 	}
 	last := g.job(p.next() - model.JobID(len(p.items)))
 	return last != nil && g.now() < model.Time(last.info.EndedAt.AsTime().UnixNano())+serviceWait &&
-		slices.ContainsFunc(p.spec().Links, func(name string) bool { return g.services[name] == nil })
+		slices.ContainsFunc(p.spec().Links, func(name string) bool {
+			service := g.services[name]
+			return service == nil || service.finishing || service.stopped
+		})
 }
 
 // countsMembers reports whether an ended job is a schedule whose last members have yet to end.

@@ -230,3 +230,33 @@ func TestARetryWaitsAWhileForItsService(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryWaitsForAServiceThatIsFinishing(t *testing.T) {
+	p, service := newPlanner(t), submit("ada", "", program, &reprisev1.JobSpec{Serves: "db"})
+	p.step(service, planned("ada", &reprisev1.JobSpec{Links: []string{"db"}, Array: &reprisev1.Array{Size: 1, Retries: 1}}))
+	p.step(control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: 1}}), returns(3, stateFailed, ""))
+	p.after(3000 * ms)
+	p.want("a retry while it drains", p.jobs[4] != nil, false)
+	p.step(returns(1, stateSucceeded, "1"))
+	p.step(service)
+	p.want("the retry", p.jobs[4].GetState(), stateRunning)
+}
+
+func TestATimeWaitsToLearnWhetherTheLastMemberHasBegun(t *testing.T) {
+	for _, begins := range []bool{true, false} {
+		p := newPlanner(t)
+		p.step(planned("ada", &reprisev1.JobSpec{Schedule: &reprisev1.Timetable{}}))
+		p.stalled = true
+		p.after(1000 * ms)
+		p.after(1000 * ms)
+		p.want("started and missed while it is silent", []any{p.started(), p.jobs[1].Members.Missed}, []any{[]int{2}, 0})
+		if begins {
+			p.step(requests(model.CellOf(2, 0, lanes), settled))
+			p.step()
+			p.want("started and missed", []any{p.started(), p.jobs[1].Members.Missed}, []any{[]int{2}, 1})
+		} else {
+			p.step(returns(2, stateCancelled, ""))
+			p.want("started and missed", []any{p.started(), p.jobs[1].Members.Missed}, []any{[]int{2, 3}, 0})
+		}
+	}
+}

@@ -62,10 +62,13 @@ func (g *Grid) keepSchedules() {
 		g.withdrawStale(p)
 		if p.DueJob != 0 && (p.Next <= now || p.Due+p.grace() < now || p.Due <= p.Recovered) {
 			why := missedWaiting
-			if p.DueJob = 0; p.withdrawn() > 0 {
+			if p.DueJob = 0; p.awaitsMember() {
 				why = missedDown
 			}
 			g.miss(p, p.Due, p.Due, 1, why)
+		} else if p.DueJob != 0 && p.busy() && g.Rules().WithdrawsStaleMembers() {
+			p.DueJob = 0
+			g.miss(p, p.Due, p.Due, 1, missedRunning)
 		}
 		if p.Next <= now {
 			g.comeDue(p, &budget)
@@ -74,6 +77,19 @@ func (g *Grid) keepSchedules() {
 			g.plans.wake = now
 		}
 	}
+}
+
+// busy reports whether a member that has begun makes its schedule miss a time.
+func (p *plan) busy() bool { return len(p.Running) > len(p.Unheard) && !p.spec().Schedule.Overlap }
+
+// awaitsMember reports whether a due time must wait for an earlier member to begin, or to end after its withdrawal.
+func (p *plan) awaitsMember() bool {
+	return p.withdrawn() > 0 || len(p.Unheard) > 0 && !p.spec().Schedule.Overlap
+}
+
+// holdsTime reports whether a plan is a schedule that may start nothing now.
+func (g *Grid) holdsTime(p *plan) bool {
+	return p.spec().Schedule != nil && (g.clockInDoubt() || g.Rules().WithdrawsStaleMembers() && (p.awaitsMember() || p.busy()))
 }
 
 // comeDue starts only the latest of the times that have passed.
@@ -101,7 +117,7 @@ func (g *Grid) comeDue(p *plan, budget *int) {
 		g.miss(p, due, due, 1, missedRefused)
 	case due+p.grace() < now || due <= p.Recovered:
 		g.miss(p, due, due, 1, outage)
-	case len(p.Running) > p.withdrawn() && !p.spec().Schedule.Overlap:
+	case p.busy():
 		g.miss(p, due, due, 1, missedRunning)
 	default:
 		p.Due, p.DueJob = due, uint64(id)

@@ -114,6 +114,12 @@ CASES = {
         "seen = [reprise.step(point)(n) or subprocess.getoutput('cat ol?') for n in range(3)]; stop(); print(*seen)",
         "1 2 3",
     ),
+    "a list that was set back": (
+        "reprise.step(lambda: put(get() + 5))()\n"
+        "os.path.exists('rows') or [add(get()), pathlib.Path('old').write_text('0\\n')]; stop(); print(get())",
+        "0",
+    ),
+    "a trimmed file": ("n = get(); add(n + 1, 'old'), put(n + 1), stop(); print(get())", "1"),
     "a counter that stays open": ("m = np.memmap('old'); m[0] += 1; m.flush(), stop(); print(chr(m[0]))", "1"),
     "a cut-off step's timed rows under a header": (
         "os.path.exists('rows') or add('n'); reprise.step(lambda: [add(time.time()), crash()])(); print(len(rows()))",
@@ -122,7 +128,7 @@ CASES = {
 }
 # Each has the file for which a resume in place stops.
 STOPS = dict.fromkeys(["a large file's second step", "a large file's third step"], "sum.npy")
-STOPS |= {"a database's rows": "db", "a moved file": "old", "a new folder": "out"}
+STOPS |= {"a database's rows": "db", "a moved file": "old", "a trimmed file": "old", "a new folder": "out"}
 STOPS |= dict.fromkeys(
     ["a file from before", "a counter", "an update of a step that runs again", "a replaced counter"], "old"
 )
@@ -294,3 +300,11 @@ def test_a_resume_goes_on_among_copies_of_the_files_with_which_the_job_began(scr
     (tmp_path / "old").write_text("0\n")
     last = scripts.resume(first.job, folder=tmp_path)
     assert last.lines == ["3"], last.stderr
+
+
+def test_a_steps_path_moves_though_the_script_names_its_folder(scripts, tmp_path):
+    source = f"print(reprise.step(lambda: os.path.abspath('new'))()), stop()  # cd {scripts.folder}\n"
+    first = scripts.run(HEAD + source)
+    (scripts.folder / "main.py").unlink()
+    (path,) = scripts.resume(first.job, folder=tmp_path).lines
+    assert path.endswith("/new") and not path.startswith(str(scripts.folder))

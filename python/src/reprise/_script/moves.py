@@ -30,7 +30,7 @@ def _named_in(folder: str) -> set[str]:
     with suppress(OSError, IndexError), unwatched():
         text = "\n".join([*sys.argv[1:], os.fsdecode(Path(sys.argv[0]).read_bytes())])
         names = re.findall(re.escape(folder) + r"""(?:/[^/'"\n*?{%[]*)*(?=[/'"\n])""", text)
-        return {each.rstrip(os.sep) + os.sep for each in names}
+        return {each.rstrip(os.sep) + os.sep for each in names} - {folder + os.sep}  # That names no file.
     return set()
 
 

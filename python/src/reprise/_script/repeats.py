@@ -266,7 +266,10 @@ def _inherited(path: Path, size: int) -> int:
 def _surplus(path: Path, size: int, strand: Strand) -> range:
     """Returns the offsets of what the file had gained since an earlier start was at this point."""
     inherited = _inherited(path, size)
-    earlier = _ask("mark", path, strand, kind="appends", size=size)
+    state = _state(path, _MAX_HASHED_BYTES) if path in _read and _is_first("hash", path, _nameless) else ""
+    earlier = _ask("mark", path, strand, kind="appends", size=size, state=state)
+    if state and earlier and earlier.get("state") == state:  # The script has read what the earlier start did.
+        _stale.discard(path)
     return range(earlier["size"], inherited) if earlier else range(0)
 
 
@@ -304,7 +307,7 @@ def updates(path: Path, *, is_database: bool = False) -> None:
     _note_read(path)
     is_new = path not in _updated
     _updated.add(path)
-    if not _size(path) or (is_new and not _is_old(path)):  # An addition since the read has been judged as such.
+    if not _size(path):
         _stale.discard(path)
     is_repeated, stale = path in _stale and _ask("behind", path), ""
     if is_first := _is_first("updates", path):

@@ -6,6 +6,7 @@ import re
 import stat
 import sys
 import time
+import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -43,7 +44,7 @@ EVENTS = {*_CHANGES, *_STARTS}
 _ANY_USE = {*_STARTS, "os.fork", "os.posix_spawn", "os.listdir", "os.scandir"}
 _HEARD = EVENTS | _ANY_USE
 # Two runs of a step that leave the same file may differ in these.
-_APART = {"at": None, "id": None, "updates": None, "base": None, "found": None}
+_APART = {"at": None, "id": None, "updates": None, "base": None, "found": None, "place": None}
 
 script_pid = 0
 """That of the script's first process."""
@@ -158,7 +159,8 @@ class Watch:
             change |= {"state": state_of(path, start, size), "at": at or time.time_ns() - TICK_NS}
             change |= {"updates": True} if path in self._updated else {}
             if path in self._updated and self._found.get(path):
-                change["found"] = self._found[path]
+                # Backwards, as the host takes any hash in a step's record for content that the step left.
+                change |= {"found": self._found[path][::-1], "place": _place(path)}
             with suppress(OSError):
                 if change["state"] == FOLDER:
                     kept.append(b"")
@@ -337,6 +339,10 @@ def _has_lines(path: Path, text: bytes, since: int) -> bool:
     return False
 
 
+def _place(path: Path) -> int:
+    return zlib.crc32(os.fsencode(path))
+
+
 def _remedy(change: Json) -> Literal["none", "restore", "run"]:
     """Says what a file needs if its step is to be skipped. Nothing is overwritten that may be another job's work."""
     path, start, is_kept = _path_of(change), change.get("start"), change.get("kept")
@@ -355,7 +361,8 @@ def _remedy(change: Json) -> Literal["none", "restore", "run"]:
         return "none"
     if start is not None or state in (GONE, FOLDER) or not stat.S_ISREG(change["mode"]):
         return "restore" if is_kept else "run"
-    if _is_left_over(path, change["at"]) and repeats.is_as_found(path, change.get("found", "")):
+    is_elsewhere = change.get("place") != _place(path)  # In place, the job itself may have set the file back.
+    if is_elsewhere and _is_left_over(path, change["at"]) and repeats.is_as_found(path, change.get("found", "")[::-1]):
         _found[path], _put[path], is_put = -1, now, True  # It is a copy from before the step.
     is_later, updates = _is_left_over(path, change["at"]), change.get("updates")
     if is_kept and (is_put or not (is_later or updates) or _origin(state) == "step"):

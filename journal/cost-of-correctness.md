@@ -99,3 +99,7 @@ The same again, with 65956390. Every run passed every check. The p99 of the whol
 | Cores, without faults | 15.5, 15.2, 15.2 | 15.2, 15.5, 15.5 |
 
 Again no cost shows without faults. With them, the worst second is about 12 ms worse, which is not traced to any fix.
+
+The same with 01fc4758 says nothing of waits, as the host was starved: each pair of runs waited 463 to 1,080 s for its processors. The calm p99 was 205 to 501 ms for 6b0dee3a, and 189 to 293 for this. Two of 6b0dee3a's six runs failed, and one of this commit's; their reports were not kept. The median processor time differed by 1%.
+
+Following a script's files costs `reprise run` a round trip for each step that appends. In one run on busy cores, 200 such steps took 19.5 s, and had taken 5.5.

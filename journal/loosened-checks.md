@@ -35,5 +35,6 @@ A second reader (a model), who wrote none of these changes, compared each with t
 | The episode `rewindUnderRetention` deletes the notices of amendments | As strict | They would otherwise save the hold, and hide a fault in reading the record. |
 | Growth goes by the version that workers have saved (`fee84017`) | The old was wrong | A worker that is up may not have saved the return. One that saved it and stopped now counts, and `TestWorkersThatFailJustAsALaneGrowsDoNotLetItFork` covers that. |
 | Any topology counts as saved only once the disk has it (`094fe188`) | Stricter | It was demanded only of one with a return. |
+| Scripts that change a file twice must stop, and then agree in a new folder (`ee314893`) | **Still looser** | Thirteen of those were marked to fail. Two lost their second crash. The differential test no longer resets its files, but accepts such a stop. |
 
 The other changes to tests from `d146af46` through `6da0882e` add checks, or move a set-up into a function.

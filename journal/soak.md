@@ -21,7 +21,7 @@ All ran on a busy machine, the first five on two cores, and the others on four. 
 | 3 | The whole, at e285da47, with all the fixes | Stopped at a joining of spares, while another process took all of the machine's memory |
 | 3 | **The same again** | **Nine checks passed.** `timing` failed with 2,401 ms for a lost leader, while the machine's disk took 2 s to sync, and with 1,873 ms for a frozen zone, which is untraced. `limits` failed, as two nodes peaked at 1,047 and 1,094 MiB, where 1,024 is allowed. |
 
-No whole run has passed. In the two runs before e285da47, we moved a replica by hand after the load had ended, so that the audit could finish. Busy nodes have since been given [more room for garbage](where-routes-wait.md), which no soak has had.
+One whole run has passed all eleven checks: seed 3 at a26a5a77, on six cores of a busy machine, with its folders in memory. Its longest stall at a fault was 696 ms, one of 2,424 ms came between faults and is not traced, and the largest node held 579 MiB. None has passed on a shared disk. In the two runs before e285da47, we moved a replica by hand after the load had ended, so that the audit could finish. Busy nodes have since been given [more room for garbage](where-routes-wait.md), which no soak has had.
 
 Each run of the whole accounted for some 146,000 inputs, lost no reply, and replayed its 2 million records. Every lost machine was replaced unaided, and the lanes spread again after each zone returned.
 With epochs of 50 ms, no command ran in a moved window, so the runs say nothing about those.

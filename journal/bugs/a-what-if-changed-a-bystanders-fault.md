@@ -1,11 +1,13 @@
 # A what-if changed a bystander's fault
 
-**How it showed.** Seeds 2820000324 and 2820001661 break the second test of containment. Without a device's fault, two jobs outside its scope have other records, in the epoch in which one of them crashes and ends the other.
+**How it showed.** Seeds 2820000324 and 2820001661 broke the second test of containment. Without a device's fault, two jobs outside its scope got other notices of their own crash.
 
 **Found by.** The simulator.
 
-**Cause.** Not traced. Both runs have a schedule. Both pass at 3700e54c, and fail at a26a5a77.
+**Cause.** Under `abort_owner`, a notice asked its job to end the group's plans only if the owner had any. The device's fault had kept an array of that owner open.
 
-**Fix.** None.
+**Fix.** Every such notice asks.
 
-**Test.** None is marked.
+**Test.** Both seeds, in `TestSeedsThatOnceFailed`.
+
+**Cost.** One more request from each part that `abort_owner` ends.

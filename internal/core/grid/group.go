@@ -65,8 +65,9 @@ func (g *Grid) sweepGroups(f *fault, hits []*hit) {
 }
 
 // abortFor returns the request that a job's parts are to hand back, or nil. Plans are blind state, so no fault ends one but through a request.
+// The notice may not show whether the owner has any, since another fault can decide that.
 func (g *Grid) abortFor(f *fault, h *hit) *journalpb.Abort {
-	if !h.aborts || g.plans.owned[h.job.info.Owner] == 0 || !g.Rules().AbortsPlans() {
+	if !h.aborts || !g.Rules().AbortsPlans() {
 		return nil
 	}
 	return &journalpb.Abort{Fault: f.info.Id, LastJob: uint64(g.lastJob)}

@@ -59,7 +59,13 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 			w.objects.SetFault(hungAt("amendments/"))
 			w.change(forgotten, &reprisev1.AmendJobRequest{Unshare: eve, Hold: new(true)})
 			w.objects.SetFault(nil)
-			historytest.Eventually(t, "the notice", func() bool { return len(w.keys("^amendments/")) == 3 })
+			historytest.Eventually(t, "the notice", func() bool {
+				jobs := map[string]bool{} // A request that is tried again may leave a second notice, with another checksum.
+				for _, key := range w.keys("^amendments/") {
+					jobs[key[:len(key)-16]] = true
+				}
+				return len(jobs) == 3
+			})
 			w.change(recent, &reprisev1.AmendJobRequest{SharedWith: eve, Hold: new(true)})
 			w.change(recent, &reprisev1.AmendJobRequest{Unshare: eve, ReadableBy: bob, Hold: new(false)})
 			w.change(array+1, &reprisev1.AmendJobRequest{Unshare: bob})

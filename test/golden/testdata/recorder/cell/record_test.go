@@ -29,6 +29,8 @@ func (l *lane) keep() {
 		keep.Tape("cell/chaos"+name, l.tape, 0)
 	case "TestRecordPrograms":
 		keep.Tape(name, l.tape, 100)
+	case "TestRecordLaterRules":
+		keep.Tape("cell/"+strings.ReplaceAll(name, "/", "-"), l.tape, 12)
 	case "TestAFloodIsRejectedAndTheJobLives":
 		keep.Tape("cell/flood", l.tape, 0)
 	}

@@ -1,6 +1,7 @@
 package rerun_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -15,7 +16,8 @@ func keepLab(t *testing.T, j *journaltest.Journal) {
 	case j.Rules != rules.Latest():
 	case j.SampleBytes > 0:
 		keep.Journal(keep.TestName("heavy", t), j, 0)
-	case strings.Contains(name, "Continu"), strings.Contains(name, "StandIn"), strings.Contains(name, "Borrow"), strings.Contains(name, "Loan"):
+	case strings.Contains(name, "Continu"), strings.Contains(name, "StandIn"), strings.Contains(name, "Borrow"), strings.Contains(name, "Loan"),
+		j.Rules.Version() >= 5 && regexp.MustCompile("Overtakes|LargerBatch|RecordedDevice|EachShot|EndOfAQueue|GivenBack|DeadAgent").MatchString(name):
 		keep.Journal(keep.TestName("loans", t), j, 200)
 	}
 }

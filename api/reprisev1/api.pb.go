@@ -3786,7 +3786,9 @@ type WhoAmIResponse struct {
 	User     string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Operator bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	// Runs the cluster, but cannot read jobs. It is never set along with operator.
-	Maintainer    bool `protobuf:"varint,30,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
+	Maintainer bool `protobuf:"varint,30,opt,name=maintainer,proto3" json:"maintainer,omitempty"`
+	// The version of the rules in force. A node that leaves it out serves under 5.
+	Semantics     uint32 `protobuf:"varint,115,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3840,6 +3842,13 @@ func (x *WhoAmIResponse) GetMaintainer() bool {
 		return x.Maintainer
 	}
 	return false
+}
+
+func (x *WhoAmIResponse) GetSemantics() uint32 {
+	if x != nil {
+		return x.Semantics
+	}
+	return 0
 }
 
 type TokenInfo struct {
@@ -5246,13 +5255,14 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\vcatching_up\x182 \x03(\tR\n" +
 	"catchingUp\x12%\n" +
 	"\x0ereached_epochs\x183 \x03(\x04R\rreachedEpochs\"\x0f\n" +
-	"\rWhoAmIRequest\"`\n" +
+	"\rWhoAmIRequest\"~\n" +
 	"\x0eWhoAmIResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x1e\n" +
 	"\n" +
 	"maintainer\x18\x1e \x01(\bR\n" +
-	"maintainer\"\x92\x02\n" +
+	"maintainer\x12\x1c\n" +
+	"\tsemantics\x18s \x01(\rR\tsemantics\"\x92\x02\n" +
 	"\tTokenInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1a\n" +

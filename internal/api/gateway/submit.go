@@ -18,7 +18,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/grid"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -67,7 +66,8 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)-len(req.ItemsJson)+proto.Size(submit.Loan)+proto.Size(plan)); err != nil {
 		return nil, err
 	}
-	p, err := g.programs.compile(ctx, rules.Latest(), req.Filename, req.Source)
+	inForce := g.Rules()
+	p, err := g.programs.compile(ctx, inForce, req.Filename, req.Source)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		job, err = unlessLost(g.job(ctx, job.Id))
 	}
 	if job, err = g.withArgs(ctx, job, err); err == nil {
-		compiledUnder, sameProgram := rules.Latest(), bytes.Equal(job.ProgramHash, p.hash)
+		compiledUnder, sameProgram := inForce, bytes.Equal(job.ProgramHash, p.hash)
 		if !sameProgram {
 			compiledUnder, sameProgram = g.programs.rulesOf(ctx, req.Filename, req.Source, job.ProgramHash)
 		}

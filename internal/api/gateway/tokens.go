@@ -119,10 +119,12 @@ func (g *Gateway) RevokeAgain(ctx context.Context, tokens []*journalpb.Token) er
 	return nil
 }
 
-// WhoAmI returns the caller.
+// WhoAmI returns the caller, and the rules that its calls meet.
 func (g *Gateway) WhoAmI(ctx context.Context, _ *connect.Request[reprisev1.WhoAmIRequest]) (*connect.Response[reprisev1.WhoAmIResponse], error) {
 	caller := access.CallerOf(ctx)
-	return respond(&reprisev1.WhoAmIResponse{User: caller.User, Operator: caller.Operator && !caller.Maintainer, Maintainer: caller.Maintainer}, nil)
+	return respond(&reprisev1.WhoAmIResponse{
+		User: caller.User, Operator: caller.Operator && !caller.Maintainer, Maintainer: caller.Maintainer, Semantics: g.Rules().Version(),
+	}, nil)
 }
 
 // lateGrant lets a request for a short-lived token be slow, or be retried.

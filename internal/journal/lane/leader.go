@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
 	"github.com/reprise-grid/reprise/internal/journal/lane/control"
@@ -45,7 +46,7 @@ type leaderTick struct{ term uint64 }
 
 func (l *Lane) beginTerm() {
 	answers, settings := returnWays{l.env, map[actor.Addr]actor.Addr{}}, l.config.Settings
-	writer := logbook.NewWriter(answers, l.log, l.log.Raft.Term(), cmp.Or(settings.Earlier, model.Semantics), l.refuse)
+	writer := logbook.NewWriter(answers, l.log, l.log.Raft.Term(), cmp.Or(settings.Earlier, l.served().Version()), l.refuse)
 	l.leader = &leader{writer: writer, answers: answers, fillings: map[model.NodeID]*filling{}}
 	if l.standby != nil {
 		l.leader.duties = l.standby.Lead(answers, writer, control.Settings{
@@ -59,6 +60,16 @@ func (l *Lane) beginTerm() {
 	l.env.Send(l.env.Self(), leaderTick{writer.Term})
 	l.announceLead()
 	l.env.Log().Info("leading", "lane", l.log.Lane, "term", writer.Term)
+}
+
+// served returns the oldest rules under which the lane admits inputs.
+func (l *Lane) served() rules.Set {
+	if l.standby == nil {
+		return rules.Previous() // A data lane follows its markers.
+	}
+	books := l.log.Ledger
+	left := max(books.Seal.Semantics, cmp.Or(books.Topology, l.log.Topology).GetSemantics())
+	return rules.Served(left)
 }
 
 // endTerm sends producers on at once. Whatever of theirs does commit, the next leader will see as a duplicate.

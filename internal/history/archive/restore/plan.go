@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -149,10 +150,10 @@ func (r *Recovery) planCuts(ctx context.Context, s survey, b backup) (*historypb
 	return plan, nil
 }
 
-// successor returns the first topology of a lineage.
+// successor returns the first topology of a lineage. It neither makes nor takes back an upgrade's switch.
 func successor(topology *journalpb.Topology) *journalpb.Topology {
 	next := proto.CloneOf(topology)
-	next.Version, next.Semantics = next.Version+1, model.Semantics
+	next.Version, next.Semantics = next.Version+1, rules.Served(topology.Semantics).Version()
 	for _, config := range next.Lanes {
 		config.FoundingRuns, config.Recoveries = nil, nil
 	}

@@ -239,6 +239,9 @@ func loadStreams(state *journalpb.LaneState, seal model.Seal) Streams {
 	return s
 }
 
+// Rules returns those of the latest seal or marker, or the first if there is none.
+func (s *Streams) Rules() rules.Set { return s.rules }
+
 // SealedBefore reports whether there is a latest seal or marker, of an earlier semantics than that version.
 func (s *Streams) SealedBefore(version uint32) bool {
 	return s.epoch != 0 && s.rules.Version() < version

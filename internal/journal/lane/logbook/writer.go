@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -77,6 +78,9 @@ func NewWriter(env actor.Env, log *Log, term uint64, semantics uint32, refused f
 
 // Semantics returns the version that the term serves under.
 func (w *Writer) Semantics() uint32 { return w.semantics }
+
+// Rules returns those of the latest seal or marker that the lane has proposed. They say what may follow it.
+func (w *Writer) Rules() rules.Set { return w.Streams.Rules() }
 
 // Switched reports whether the lane has left all earlier semantics behind.
 func (w *Writer) Switched() bool { return !w.Streams.SealedBefore(w.semantics) }

@@ -32,6 +32,11 @@ var frozen = map[string]string{
 	"semantics4.tar.zst":         "078dd3600e6ebf7f80eb19ff1c32d0f8ea24b93632b1f1cd0c76eb4a8281ff33",
 	"corpus/semantics4.tar.zst":  "9d42c59f426625823d7d7431f2910975c6465d928c2b22abe922ad47439d5ee5",
 	"folders/semantics4.tar.zst": "424af101449591b9f725e1b66f8a3c818887ea671199a146df8226c5d390cf83",
+	// 794c98bf
+	"semantics5.json":            "242ecf1cb6e5bb925033f5a5327c85541924c4c10aaf9600f6739a941b7fa3aa",
+	"semantics5.tar.zst":         "61329ebced9a51c04bd67d0f2a627d8c31d1abb659642070edf294a6853660ee",
+	"corpus/semantics5.tar.zst":  "07536d1797270c9079df35e47a966bf54283ac71c8d82b697b4aa664dfede8fa",
+	"folders/semantics5.tar.zst": "d0a8c2ae466128d7905abd4032365918a94c13970a493dc6039c56af0895ed6f",
 }
 
 func TestTheFixturesOfReleasesNeverChange(t *testing.T) {

@@ -3476,8 +3476,12 @@ type NodeUsage struct {
 	AllocatedBytes uint64 `protobuf:"varint,9,opt,name=allocated_bytes,json=allocatedBytes,proto3" json:"allocated_bytes,omitempty"`
 	// How often one of its threads has given up its core or lost it.
 	ContextSwitches uint64 `protobuf:"varint,10,opt,name=context_switches,json=contextSwitches,proto3" json:"context_switches,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The times of routes' stages since it started, by name, as in the metric reprise_stage_seconds.
+	Stages map[string]*StageTimes `protobuf:"bytes,130,rep,name=stages,proto3" json:"stages,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Unset on systems other than Linux.
+	Machine       *MachineUsage `protobuf:"bytes,131,opt,name=machine,proto3" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -3580,6 +3584,144 @@ func (x *NodeUsage) GetContextSwitches() uint64 {
 	return 0
 }
 
+func (x *NodeUsage) GetStages() map[string]*StageTimes {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetMachine() *MachineUsage {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
+type StageTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By bucket. The first 16 are 1 µs wide, and each further 8 are twice as wide as the last.
+	Counts        []uint64 `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTimes) Reset() {
+	*x = StageTimes{}
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTimes) ProtoMessage() {}
+
+func (x *StageTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTimes.ProtoReflect.Descriptor instead.
+func (*StageTimes) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *StageTimes) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// How a machine's processors have spent their time since it started.
+type MachineUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same for nodes that share a kernel.
+	Id          string  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cores       uint32  `protobuf:"varint,2,opt,name=cores,proto3" json:"cores,omitempty"`
+	BusySeconds float64 `protobuf:"fixed64,3,opt,name=busy_seconds,json=busySeconds,proto3" json:"busy_seconds,omitempty"`
+	IdleSeconds float64 `protobuf:"fixed64,4,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"`
+	// Time for which a virtual machine's host kept them waiting.
+	StolenSeconds float64 `protobuf:"fixed64,5,opt,name=stolen_seconds,json=stolenSeconds,proto3" json:"stolen_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineUsage) Reset() {
+	*x = MachineUsage{}
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineUsage) ProtoMessage() {}
+
+func (x *MachineUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineUsage.ProtoReflect.Descriptor instead.
+func (*MachineUsage) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *MachineUsage) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *MachineUsage) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *MachineUsage) GetBusySeconds() float64 {
+	if x != nil {
+		return x.BusySeconds
+	}
+	return 0
+}
+
+func (x *MachineUsage) GetIdleSeconds() float64 {
+	if x != nil {
+		return x.IdleSeconds
+	}
+	return 0
+}
+
+func (x *MachineUsage) GetStolenSeconds() float64 {
+	if x != nil {
+		return x.StolenSeconds
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -3594,7 +3736,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3748,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3761,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3668,7 +3810,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3822,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3835,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3753,7 +3895,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3907,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3920,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type WhoAmIResponse struct {
@@ -3795,7 +3937,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3949,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3962,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -3871,7 +4013,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4025,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4038,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -3982,7 +4124,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4136,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4149,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -4063,7 +4205,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4217,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4230,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -4113,7 +4255,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4267,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4280,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 type ListTokensResponse struct {
@@ -4150,7 +4292,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4304,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4317,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -4198,7 +4340,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4352,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4365,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4255,7 +4397,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4409,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4422,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 // Device time that a project's members may book in each period.
@@ -4298,7 +4440,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4452,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4465,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Quota) GetProject() string {
@@ -4367,7 +4509,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4521,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4534,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -4424,7 +4566,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +4578,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +4591,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 type Usage struct {
@@ -4463,7 +4605,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4617,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4630,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -4520,7 +4662,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4674,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4687,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 type ListUsageResponse struct {
@@ -4557,7 +4699,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4711,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +4724,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -4609,7 +4751,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[70]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4763,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[70]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4776,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -4683,7 +4825,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[71]
+	mi := &file_reprise_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +4837,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[71]
+	mi := &file_reprise_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +4850,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *SetMaintenanceResponse) GetOverlapped() []*Reservation {
@@ -4741,7 +4883,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[72]
+	mi := &file_reprise_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4753,7 +4895,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[72]
+	mi := &file_reprise_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4766,7 +4908,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetVersionRequest) GetChange() isGetVersionRequest_Change {
@@ -4864,7 +5006,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[73]
+	mi := &file_reprise_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4876,7 +5018,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[73]
+	mi := &file_reprise_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4889,7 +5031,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetVersionResponse) GetVersion() string {
@@ -4910,7 +5052,7 @@ type ReadRepliesRequest_Job struct {
 
 func (x *ReadRepliesRequest_Job) Reset() {
 	*x = ReadRepliesRequest_Job{}
-	mi := &file_reprise_v1_api_proto_msgTypes[76]
+	mi := &file_reprise_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +5064,7 @@ func (x *ReadRepliesRequest_Job) String() string {
 func (*ReadRepliesRequest_Job) ProtoMessage() {}
 
 func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[76]
+	mi := &file_reprise_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5222,7 +5364,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\fslow_workers\x18\x10 \x03(\tR\vslowWorkers\"\x16\n" +
 	"\x14ListNodeUsageRequest\"D\n" +
 	"\x15ListNodeUsageResponse\x12+\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x15.reprise.v1.NodeUsageR\x05nodes\"\xfb\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x15.reprise.v1.NodeUsageR\x05nodes\"\xbf\x04\n" +
 	"\tNodeUsage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x129\n" +
 	"\n" +
@@ -5238,7 +5380,21 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\vallocations\x18\b \x01(\x04R\vallocations\x12'\n" +
 	"\x0fallocated_bytes\x18\t \x01(\x04R\x0eallocatedBytes\x12)\n" +
 	"\x10context_switches\x18\n" +
-	" \x01(\x04R\x0fcontextSwitches\"i\n" +
+	" \x01(\x04R\x0fcontextSwitches\x12:\n" +
+	"\x06stages\x18\x82\x01 \x03(\v2!.reprise.v1.NodeUsage.StagesEntryR\x06stages\x123\n" +
+	"\amachine\x18\x83\x01 \x01(\v2\x18.reprise.v1.MachineUsageR\amachine\x1aQ\n" +
+	"\vStagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.reprise.v1.StageTimesR\x05value:\x028\x01\"$\n" +
+	"\n" +
+	"StageTimes\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\x04R\x06counts\"\xa1\x01\n" +
+	"\fMachineUsage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05cores\x18\x02 \x01(\rR\x05cores\x12!\n" +
+	"\fbusy_seconds\x18\x03 \x01(\x01R\vbusySeconds\x12!\n" +
+	"\fidle_seconds\x18\x04 \x01(\x01R\vidleSeconds\x12%\n" +
+	"\x0estolen_seconds\x18\x05 \x01(\x01R\rstolenSeconds\"i\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x10\n" +
@@ -5414,7 +5570,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(SendRequest_Partly)(0),          // 0: reprise.v1.SendRequest.Partly
 	(*SubmitRequest)(nil),            // 1: reprise.v1.SubmitRequest
@@ -5470,263 +5626,269 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*ListNodeUsageRequest)(nil),     // 51: reprise.v1.ListNodeUsageRequest
 	(*ListNodeUsageResponse)(nil),    // 52: reprise.v1.ListNodeUsageResponse
 	(*NodeUsage)(nil),                // 53: reprise.v1.NodeUsage
-	(*ReplicaStatus)(nil),            // 54: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 55: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 56: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 57: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 58: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 59: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 60: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 61: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 62: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 63: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 64: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 65: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 66: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 67: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 68: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 69: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 70: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 71: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 72: reprise.v1.SetMaintenanceResponse
-	(*GetVersionRequest)(nil),        // 73: reprise.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),       // 74: reprise.v1.GetVersionResponse
-	nil,                              // 75: reprise.v1.ListJobsResponse.SettingsEntry
-	nil,                              // 76: reprise.v1.ListJobsResponse.ScriptArgsEntry
-	(*ReadRepliesRequest_Job)(nil),   // 77: reprise.v1.ReadRepliesRequest.Job
-	nil,                              // 78: reprise.v1.ControlDeviceRequest.SettingsEntry
-	(*JobSpec)(nil),                  // 79: reprise.v1.JobSpec
-	(*Job)(nil),                      // 80: reprise.v1.Job
-	(*Payload)(nil),                  // 81: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 82: google.protobuf.Timestamp
-	(*Record)(nil),                   // 83: reprise.v1.Record
-	(*Device)(nil),                   // 84: reprise.v1.Device
-	(*Reservation)(nil),              // 85: reprise.v1.Reservation
-	(*Fault)(nil),                    // 86: reprise.v1.Fault
-	(*Basis)(nil),                    // 87: reprise.v1.Basis
-	(*NodeStatus)(nil),               // 88: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 89: reprise.v1.NodeNames
-	(*ProblemGroup)(nil),             // 90: reprise.v1.ProblemGroup
-	(*Tolerance)(nil),                // 91: reprise.v1.Tolerance
-	(*durationpb.Duration)(nil),      // 92: google.protobuf.Duration
-	(*SetShareRequest)(nil),          // 93: reprise.v1.SetShareRequest
-	(*SetRetentionRequest)(nil),      // 94: reprise.v1.SetRetentionRequest
-	(*AmendJobRequest)(nil),          // 95: reprise.v1.AmendJobRequest
-	(*ReadMetricRequest)(nil),        // 96: reprise.v1.ReadMetricRequest
-	(*GetSourceRequest)(nil),         // 97: reprise.v1.GetSourceRequest
-	(*DescribeDeviceRequest)(nil),    // 98: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 99: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 100: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 101: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 102: reprise.v1.GetScriptRequest
-	(*KeepFilesRequest)(nil),         // 103: reprise.v1.KeepFilesRequest
-	(*StartHelperRequest)(nil),       // 104: reprise.v1.StartHelperRequest
-	(*WhatIfRequest)(nil),            // 105: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 106: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 107: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 108: reprise.v1.ContinueRequest
-	(*GetHorizonRequest)(nil),        // 109: reprise.v1.GetHorizonRequest
-	(*MoveHorizonRequest)(nil),       // 110: reprise.v1.MoveHorizonRequest
-	(*ChangeTopologyRequest)(nil),    // 111: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 112: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 113: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 114: reprise.v1.TrySharesRequest
-	(*AmendJobResponse)(nil),         // 115: reprise.v1.AmendJobResponse
-	(*ReadMetricResponse)(nil),       // 116: reprise.v1.ReadMetricResponse
-	(*GetSourceResponse)(nil),        // 117: reprise.v1.GetSourceResponse
-	(*DescribeDeviceResponse)(nil),   // 118: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 119: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 120: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 121: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 122: reprise.v1.GetScriptResponse
-	(*KeepFilesResponse)(nil),        // 123: reprise.v1.KeepFilesResponse
-	(*StartHelperResponse)(nil),      // 124: reprise.v1.StartHelperResponse
-	(*WhatIfResponse)(nil),           // 125: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 126: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 127: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 128: reprise.v1.ContinueResponse
-	(*GetHorizonResponse)(nil),       // 129: reprise.v1.GetHorizonResponse
-	(*MoveHorizonResponse)(nil),      // 130: reprise.v1.MoveHorizonResponse
-	(*SetRetentionResponse)(nil),     // 131: reprise.v1.SetRetentionResponse
-	(*ChangeTopologyResponse)(nil),   // 132: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 133: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 134: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 135: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 136: reprise.v1.TrySharesResponse
+	(*StageTimes)(nil),               // 54: reprise.v1.StageTimes
+	(*MachineUsage)(nil),             // 55: reprise.v1.MachineUsage
+	(*ReplicaStatus)(nil),            // 56: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 57: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 58: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 59: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 60: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 61: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 62: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 63: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 64: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 65: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 66: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 67: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 68: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 69: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 70: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 71: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 72: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 73: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 74: reprise.v1.SetMaintenanceResponse
+	(*GetVersionRequest)(nil),        // 75: reprise.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),       // 76: reprise.v1.GetVersionResponse
+	nil,                              // 77: reprise.v1.ListJobsResponse.SettingsEntry
+	nil,                              // 78: reprise.v1.ListJobsResponse.ScriptArgsEntry
+	(*ReadRepliesRequest_Job)(nil),   // 79: reprise.v1.ReadRepliesRequest.Job
+	nil,                              // 80: reprise.v1.ControlDeviceRequest.SettingsEntry
+	nil,                              // 81: reprise.v1.NodeUsage.StagesEntry
+	(*JobSpec)(nil),                  // 82: reprise.v1.JobSpec
+	(*Job)(nil),                      // 83: reprise.v1.Job
+	(*Payload)(nil),                  // 84: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 85: google.protobuf.Timestamp
+	(*Record)(nil),                   // 86: reprise.v1.Record
+	(*Device)(nil),                   // 87: reprise.v1.Device
+	(*Reservation)(nil),              // 88: reprise.v1.Reservation
+	(*Fault)(nil),                    // 89: reprise.v1.Fault
+	(*Basis)(nil),                    // 90: reprise.v1.Basis
+	(*NodeStatus)(nil),               // 91: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 92: reprise.v1.NodeNames
+	(*ProblemGroup)(nil),             // 93: reprise.v1.ProblemGroup
+	(*Tolerance)(nil),                // 94: reprise.v1.Tolerance
+	(*durationpb.Duration)(nil),      // 95: google.protobuf.Duration
+	(*SetShareRequest)(nil),          // 96: reprise.v1.SetShareRequest
+	(*SetRetentionRequest)(nil),      // 97: reprise.v1.SetRetentionRequest
+	(*AmendJobRequest)(nil),          // 98: reprise.v1.AmendJobRequest
+	(*ReadMetricRequest)(nil),        // 99: reprise.v1.ReadMetricRequest
+	(*GetSourceRequest)(nil),         // 100: reprise.v1.GetSourceRequest
+	(*DescribeDeviceRequest)(nil),    // 101: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 102: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 103: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 104: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 105: reprise.v1.GetScriptRequest
+	(*KeepFilesRequest)(nil),         // 106: reprise.v1.KeepFilesRequest
+	(*StartHelperRequest)(nil),       // 107: reprise.v1.StartHelperRequest
+	(*WhatIfRequest)(nil),            // 108: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 109: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 110: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 111: reprise.v1.ContinueRequest
+	(*GetHorizonRequest)(nil),        // 112: reprise.v1.GetHorizonRequest
+	(*MoveHorizonRequest)(nil),       // 113: reprise.v1.MoveHorizonRequest
+	(*ChangeTopologyRequest)(nil),    // 114: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 115: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 116: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 117: reprise.v1.TrySharesRequest
+	(*AmendJobResponse)(nil),         // 118: reprise.v1.AmendJobResponse
+	(*ReadMetricResponse)(nil),       // 119: reprise.v1.ReadMetricResponse
+	(*GetSourceResponse)(nil),        // 120: reprise.v1.GetSourceResponse
+	(*DescribeDeviceResponse)(nil),   // 121: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 122: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 123: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 124: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 125: reprise.v1.GetScriptResponse
+	(*KeepFilesResponse)(nil),        // 126: reprise.v1.KeepFilesResponse
+	(*StartHelperResponse)(nil),      // 127: reprise.v1.StartHelperResponse
+	(*WhatIfResponse)(nil),           // 128: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 129: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 130: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 131: reprise.v1.ContinueResponse
+	(*GetHorizonResponse)(nil),       // 132: reprise.v1.GetHorizonResponse
+	(*MoveHorizonResponse)(nil),      // 133: reprise.v1.MoveHorizonResponse
+	(*SetRetentionResponse)(nil),     // 134: reprise.v1.SetRetentionResponse
+	(*ChangeTopologyResponse)(nil),   // 135: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 136: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 137: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 138: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 139: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	79,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	80,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	80,  // 2: reprise.v1.RetryArrayResponse.job:type_name -> reprise.v1.Job
-	80,  // 3: reprise.v1.ReleaseJobResponse.job:type_name -> reprise.v1.Job
-	80,  // 4: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	80,  // 5: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	75,  // 6: reprise.v1.ListJobsResponse.settings:type_name -> reprise.v1.ListJobsResponse.SettingsEntry
-	76,  // 7: reprise.v1.ListJobsResponse.script_args:type_name -> reprise.v1.ListJobsResponse.ScriptArgsEntry
-	80,  // 8: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	80,  // 9: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	80,  // 10: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	80,  // 11: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	81,  // 12: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	82,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	83,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	83,  // 2: reprise.v1.RetryArrayResponse.job:type_name -> reprise.v1.Job
+	83,  // 3: reprise.v1.ReleaseJobResponse.job:type_name -> reprise.v1.Job
+	83,  // 4: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	83,  // 5: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	77,  // 6: reprise.v1.ListJobsResponse.settings:type_name -> reprise.v1.ListJobsResponse.SettingsEntry
+	78,  // 7: reprise.v1.ListJobsResponse.script_args:type_name -> reprise.v1.ListJobsResponse.ScriptArgsEntry
+	83,  // 8: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	83,  // 9: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	83,  // 10: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	83,  // 11: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	84,  // 12: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
 	19,  // 13: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
 	0,   // 14: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
 	23,  // 15: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
 	21,  // 16: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
-	81,  // 17: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	84,  // 17: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
 	25,  // 18: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
-	77,  // 19: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
+	79,  // 19: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
 	23,  // 20: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	82,  // 21: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	83,  // 22: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	85,  // 21: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	86,  // 22: reprise.v1.Block.records:type_name -> reprise.v1.Record
 	29,  // 23: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	82,  // 24: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	84,  // 25: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	78,  // 26: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	82,  // 27: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	82,  // 28: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	85,  // 29: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	86,  // 30: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	85,  // 24: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	87,  // 25: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	80,  // 26: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	85,  // 27: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	85,  // 28: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	88,  // 29: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	89,  // 30: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
 	40,  // 31: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	87,  // 32: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
+	90,  // 32: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
 	50,  // 33: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	88,  // 34: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	89,  // 35: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	90,  // 36: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
-	91,  // 37: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
-	54,  // 38: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	55,  // 39: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	91,  // 34: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	92,  // 35: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	93,  // 36: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
+	94,  // 37: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
+	56,  // 38: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	57,  // 39: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
 	53,  // 40: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	82,  // 41: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	82,  // 42: reprise.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
-	82,  // 43: reprise.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
-	58,  // 44: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	58,  // 45: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	92,  // 46: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	92,  // 47: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	65,  // 48: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	65,  // 49: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	92,  // 50: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	82,  // 51: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	68,  // 52: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	82,  // 53: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	82,  // 54: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	85,  // 55: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	66,  // 56: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	71,  // 57: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	33,  // 58: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	93,  // 59: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	94,  // 60: reprise.v1.GetVersionRequest.retention:type_name -> reprise.v1.SetRetentionRequest
-	1,   // 61: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	3,   // 62: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
-	5,   // 63: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
-	7,   // 64: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	9,   // 65: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	11,  // 66: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	13,  // 67: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	15,  // 68: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	95,  // 69: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
-	17,  // 70: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	20,  // 71: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	24,  // 72: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	26,  // 73: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	28,  // 74: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	96,  // 75: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
-	97,  // 76: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
-	31,  // 77: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	98,  // 78: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	33,  // 79: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	35,  // 80: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	37,  // 81: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	39,  // 82: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	42,  // 83: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	44,  // 84: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	99,  // 85: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	100, // 86: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	101, // 87: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	102, // 88: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	103, // 89: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	104, // 90: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	105, // 91: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	106, // 92: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	107, // 93: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	108, // 94: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	46,  // 95: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	109, // 96: reprise.v1.RepriseService.GetHorizon:input_type -> reprise.v1.GetHorizonRequest
-	110, // 97: reprise.v1.RepriseService.MoveHorizon:input_type -> reprise.v1.MoveHorizonRequest
-	94,  // 98: reprise.v1.RepriseService.SetRetention:input_type -> reprise.v1.SetRetentionRequest
-	48,  // 99: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	111, // 100: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	112, // 101: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	51,  // 102: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	56,  // 103: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	59,  // 104: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	61,  // 105: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	63,  // 106: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	66,  // 107: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	69,  // 108: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	93,  // 109: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	113, // 110: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	114, // 111: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	71,  // 112: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	73,  // 113: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 114: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 115: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
-	6,   // 116: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
-	8,   // 117: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	10,  // 118: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	12,  // 119: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	14,  // 120: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	16,  // 121: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	115, // 122: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
-	18,  // 123: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	22,  // 124: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	27,  // 125: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	27,  // 126: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	30,  // 127: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	116, // 128: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
-	117, // 129: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
-	32,  // 130: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	118, // 131: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	34,  // 132: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	36,  // 133: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	38,  // 134: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	41,  // 135: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	43,  // 136: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	45,  // 137: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	119, // 138: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	120, // 139: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	121, // 140: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	122, // 141: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	123, // 142: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	124, // 143: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	125, // 144: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	126, // 145: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	127, // 146: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	128, // 147: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	47,  // 148: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	129, // 149: reprise.v1.RepriseService.GetHorizon:output_type -> reprise.v1.GetHorizonResponse
-	130, // 150: reprise.v1.RepriseService.MoveHorizon:output_type -> reprise.v1.MoveHorizonResponse
-	131, // 151: reprise.v1.RepriseService.SetRetention:output_type -> reprise.v1.SetRetentionResponse
-	49,  // 152: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	132, // 153: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	133, // 154: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	52,  // 155: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	57,  // 156: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	60,  // 157: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	62,  // 158: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	64,  // 159: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	67,  // 160: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	70,  // 161: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	134, // 162: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	135, // 163: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	136, // 164: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	72,  // 165: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	74,  // 166: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	114, // [114:167] is the sub-list for method output_type
-	61,  // [61:114] is the sub-list for method input_type
-	61,  // [61:61] is the sub-list for extension type_name
-	61,  // [61:61] is the sub-list for extension extendee
-	0,   // [0:61] is the sub-list for field type_name
+	85,  // 41: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	81,  // 42: reprise.v1.NodeUsage.stages:type_name -> reprise.v1.NodeUsage.StagesEntry
+	55,  // 43: reprise.v1.NodeUsage.machine:type_name -> reprise.v1.MachineUsage
+	85,  // 44: reprise.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
+	85,  // 45: reprise.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
+	60,  // 46: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	60,  // 47: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	95,  // 48: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	95,  // 49: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	67,  // 50: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	67,  // 51: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	95,  // 52: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	85,  // 53: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	70,  // 54: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	85,  // 55: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	85,  // 56: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	88,  // 57: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	68,  // 58: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	73,  // 59: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	33,  // 60: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	96,  // 61: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	97,  // 62: reprise.v1.GetVersionRequest.retention:type_name -> reprise.v1.SetRetentionRequest
+	54,  // 63: reprise.v1.NodeUsage.StagesEntry.value:type_name -> reprise.v1.StageTimes
+	1,   // 64: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	3,   // 65: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
+	5,   // 66: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
+	7,   // 67: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	9,   // 68: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	11,  // 69: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	13,  // 70: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	15,  // 71: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	98,  // 72: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	17,  // 73: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	20,  // 74: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	24,  // 75: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	26,  // 76: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	28,  // 77: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	99,  // 78: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	100, // 79: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	31,  // 80: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	101, // 81: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	33,  // 82: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	35,  // 83: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	37,  // 84: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	39,  // 85: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	42,  // 86: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	44,  // 87: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	102, // 88: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	103, // 89: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	104, // 90: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	105, // 91: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	106, // 92: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	107, // 93: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	108, // 94: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	109, // 95: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	110, // 96: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	111, // 97: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	46,  // 98: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	112, // 99: reprise.v1.RepriseService.GetHorizon:input_type -> reprise.v1.GetHorizonRequest
+	113, // 100: reprise.v1.RepriseService.MoveHorizon:input_type -> reprise.v1.MoveHorizonRequest
+	97,  // 101: reprise.v1.RepriseService.SetRetention:input_type -> reprise.v1.SetRetentionRequest
+	48,  // 102: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	114, // 103: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	115, // 104: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	51,  // 105: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	58,  // 106: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	61,  // 107: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	63,  // 108: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	65,  // 109: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	68,  // 110: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	71,  // 111: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	96,  // 112: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	116, // 113: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	117, // 114: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	73,  // 115: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	75,  // 116: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 117: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 118: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
+	6,   // 119: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
+	8,   // 120: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	10,  // 121: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	12,  // 122: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	14,  // 123: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	16,  // 124: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	118, // 125: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	18,  // 126: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	22,  // 127: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	27,  // 128: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	27,  // 129: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	30,  // 130: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	119, // 131: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	120, // 132: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	32,  // 133: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	121, // 134: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	34,  // 135: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	36,  // 136: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	38,  // 137: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	41,  // 138: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	43,  // 139: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	45,  // 140: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	122, // 141: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	123, // 142: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	124, // 143: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	125, // 144: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	126, // 145: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	127, // 146: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	128, // 147: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	129, // 148: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	130, // 149: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	131, // 150: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	47,  // 151: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	132, // 152: reprise.v1.RepriseService.GetHorizon:output_type -> reprise.v1.GetHorizonResponse
+	133, // 153: reprise.v1.RepriseService.MoveHorizon:output_type -> reprise.v1.MoveHorizonResponse
+	134, // 154: reprise.v1.RepriseService.SetRetention:output_type -> reprise.v1.SetRetentionResponse
+	49,  // 155: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	135, // 156: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	136, // 157: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	52,  // 158: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	59,  // 159: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	62,  // 160: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	64,  // 161: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	66,  // 162: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	69,  // 163: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	72,  // 164: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	137, // 165: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	138, // 166: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	139, // 167: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	74,  // 168: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	76,  // 169: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	117, // [117:170] is the sub-list for method output_type
+	64,  // [64:117] is the sub-list for method input_type
+	64,  // [64:64] is the sub-list for extension type_name
+	64,  // [64:64] is the sub-list for extension extendee
+	0,   // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -5745,7 +5907,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_script_proto_init()
 	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
-	file_reprise_v1_api_proto_msgTypes[72].OneofWrappers = []any{
+	file_reprise_v1_api_proto_msgTypes[74].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
@@ -5758,7 +5920,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   78,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/stages"
 )
 
 var processStart = timestamppb.Now()
@@ -32,7 +33,18 @@ func Usage() *reprisev1.NodeUsage {
 		StartedAt: processStart, CpuSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		ResidentBytes: resident * uint64(os.Getpagesize()), ContextSwitches: uint64(used.Nvcsw + used.Nivcsw),
 		Allocations: heap[0].Value.Uint64(), AllocatedBytes: heap[1].Value.Uint64() - arenaBytes.Load(),
+		Stages: stageTimes(), Machine: MachineUsage(),
 	}
+}
+
+func stageTimes() map[string]*reprisev1.StageTimes {
+	times := map[string]*reprisev1.StageTimes{}
+	for stage := range stages.Count {
+		if counts, _ := stage.Read(); counts.Samples() > 0 {
+			times[stage.String()] = &reprisev1.StageTimes{Counts: counts[:]}
+		}
+	}
+	return times
 }
 
 // maxAskers bounds those that are remembered for a worker that does not answer.

@@ -2,15 +2,19 @@ package lane
 
 import (
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/stages"
 )
 
 // anteroom keeps a vouch from the gate until the entries that its copy had run are committed.
 type anteroom struct {
+	env     actor.Env
 	log     *logbook.Log
 	writer  *logbook.Writer
 	admit   func(model.NodeID, *meshpb.Vouch)
@@ -22,6 +26,7 @@ type anteroom struct {
 type earlyVouch struct {
 	worker model.NodeID
 	*meshpb.Vouch
+	came time.Duration
 }
 
 // take drops a vouch that rests on an entry which is not in this leader's log.
@@ -34,9 +39,11 @@ func (a *anteroom) take(worker model.NodeID, m *meshpb.Vouch) {
 			a.admit(worker, m)
 		}
 	case m.AheadIndex <= a.committed:
+		a.writer.TimeVouch(m.AheadIndex)
 		a.admit(worker, m)
 	case m.AheadIndex <= a.writer.Proposed():
-		a.waiting = append(a.waiting, earlyVouch{worker, a.admitInward(worker, m)})
+		a.writer.TimeVouch(m.AheadIndex)
+		a.waiting = append(a.waiting, earlyVouch{worker, a.admitInward(worker, m), a.env.Uptime()})
 	}
 }
 
@@ -62,6 +69,7 @@ func (a *anteroom) flush() {
 	a.committed = a.log.Raft.Committed()
 	a.waiting = slices.DeleteFunc(a.waiting, func(v earlyVouch) bool {
 		if v.AheadIndex <= a.committed {
+			stages.Hold.Took(a.env.Uptime() - v.came)
 			a.admit(v.worker, v.Vouch)
 		}
 		return v.AheadIndex <= a.committed

@@ -61,7 +61,7 @@ func newDataDuties(l *Lane, offers actor.Env, writer *logbook.Writer) *dataDutie
 		desk: admission.New(offers, l.log, writer, admission.Open{}, 0), verifier: verify.New(l.log, writer),
 	}
 	d.markers = newMarkerSources(l.log, writer, d.desk)
-	d.anteroom = anteroom{log: l.log, writer: writer, admit: d.takeVouch}
+	d.anteroom = anteroom{env: l.env, log: l.log, writer: writer, admit: d.takeVouch}
 	d.outlet = newOutlet(l.env, l.log.Lane, writer.Term, l.log.Topology, l.log.Ledger, d.desk)
 	d.crew = crew.New(l.log, writer, l.links, &l.workers, d.verifier.Shards)
 	// The term keeps an answer to an earlier leadership from matching.

@@ -110,7 +110,7 @@ func (o *outlet) flush() {
 	}
 	o.crossings.Flush()
 	if replies.SendCommands(o.env, passed.Commands); len(passed.Replies) > 0 {
-		o.relay(replies.Passed{Replies: passed.Replies})
+		o.relay(replies.Passed{Replies: passed.Replies, At: o.env.Uptime()})
 	}
 }
 

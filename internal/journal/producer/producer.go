@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/stages"
 )
 
 const (
@@ -62,6 +63,8 @@ type stream struct {
 	inFlight int // offers[:inFlight] have been sent to target
 	open     []byte
 	target   reign
+	// openedAt is when open took its first input.
+	openedAt time.Duration
 
 	// probes are the ids of the empty offers sent since the others were last repeated, and refused says that those must be.
 	probes  []uint64
@@ -92,6 +95,8 @@ type offer struct {
 	over bool
 	// sent says that it has left at least once.
 	sent bool
+	// closedAt is when it was queued.
+	closedAt time.Duration
 }
 
 // New returns a producer that starts from a topology that may be out of date.
@@ -104,6 +109,9 @@ func New(env actor.Env, topology *journalpb.Topology) *Producer {
 func (p *Producer) Add(in *model.Input) (ticket uint64) {
 	s := p.stream(in.Cell.Lane())
 	before := len(s.open)
+	if before == 0 {
+		s.openedAt = p.env.Uptime()
+	}
 	s.open = in.Append(s.open)
 	p.buffered += len(s.open) - before
 	s.added++
@@ -131,7 +139,7 @@ func (p *Producer) Receive(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.OfferReply:
 		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
-			p.answered(p.stream(lane), m)
+			p.answered(lane, p.stream(lane), m)
 		}
 		return true
 	case gapEnded:
@@ -176,8 +184,8 @@ func (p *Producer) stream(lane model.LaneID) *stream {
 }
 
 func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
-	if len(s.offers) == 0 {
-		s.progressAt = p.env.Uptime()
+	if o.closedAt = p.env.Uptime(); len(s.offers) == 0 {
+		s.progressAt = o.closedAt
 	}
 	p.lastID++
 	o.msg = &meshpb.Offer{Id: p.lastID, Inputs: inputs}
@@ -190,6 +198,11 @@ func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
 func (p *Producer) close(s *stream) {
 	p.enqueue(s, s.open, offer{ticket: s.added})
 	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
+}
+
+// leaves reports whether a stream goes to a data lane, other than one that this actor leads.
+func (p *Producer) leaves(lane model.LaneID) bool {
+	return lane != model.ControlLane && p.env.Self().Port != actor.LanePort(lane)
 }
 
 // due reports whether the open offer has waited long enough for company.
@@ -207,7 +220,10 @@ func (p *Producer) due(s *stream) bool {
 
 func (p *Producer) send(lane model.LaneID, s *stream) {
 	if len(s.open) > 0 && p.due(s) {
-		s.spacing.Note(p.env.Uptime(), s.gap)
+		now := p.env.Uptime()
+		if s.spacing.Note(now, s.gap); p.leaves(lane) {
+			stages.Offer.Took(now - s.openedAt)
+		}
 		p.close(s)
 	}
 	if len(s.offers) == 0 {
@@ -260,7 +276,7 @@ func (s *stream) flyingBytes() (bytes int) {
 // goBack has the offers sent again from the first.
 func (s *stream) goBack() { s.inFlight, s.repeatable, s.newLeader = 0, firstRepeatBytes, false }
 
-func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
+func (p *Producer) answered(lane model.LaneID, s *stream, reply *meshpb.OfferReply) {
 	if slices.Contains(s.probes, reply.Id) {
 		// A leader answers in order, so what is older than the probe and still open never reached it.
 		s.refused = s.refused || reply.Status != meshpb.OfferReply_STATUS_BUSY && len(s.offers) > 0 && s.offers[0].msg.Id < reply.Id
@@ -281,6 +297,9 @@ func (p *Producer) answered(s *stream, reply *meshpb.OfferReply) {
 		}
 		if o.request != nil {
 			o.request.Repeated = reply.Repeated
+			stages.Request.Took(s.progressAt - o.closedAt)
+		} else if p.env.Self().Node.Role() == model.Journal && p.leaves(lane) {
+			stages.Crossing.Took(s.progressAt - o.closedAt)
 		}
 		s.repeatable += 2 * len(o.msg.Inputs)
 		p.end(o, model.Epoch(reply.Epoch), nil)

@@ -1,12 +1,14 @@
 package replies
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/stages"
 )
 
 const (
@@ -32,6 +34,8 @@ type Passed struct {
 	Progress
 	Replies [][]byte
 	Tick    bool
+	// At is the node's uptime when the replies passed.
+	At time.Duration
 }
 
 // Delivered answers a Tick: the copies need not keep the replies through that epoch.
@@ -46,6 +50,8 @@ type Relay struct {
 	began     time.Duration
 	listeners []*listener
 	reigns    []*reign
+	// unsentSince is the At of the first replies since the last Flush, or 0.
+	unsentSince time.Duration
 }
 
 // reign is the latest term in which this node has led a lane.
@@ -90,6 +96,7 @@ func (r *Relay) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case Passed:
 		of := r.reignOf(m.Progress)
+		r.unsentSince = cmp.Or(r.unsentSince, m.At)
 		if of.add(m.Replies, r.env.Uptime()); m.Tick {
 			r.tick(from, of)
 		}
@@ -224,6 +231,10 @@ func (r *Relay) Flush() {
 				f.send(r.env, false)
 			}
 		}
+	}
+	if r.unsentSince != 0 {
+		stages.Relay.Took(r.env.Uptime() - r.unsentSince)
+		r.unsentSince = 0
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/stages"
 )
 
 const (
@@ -76,7 +77,9 @@ func (w *writer) commitBatch() bool {
 			size += headerBytes + len(e.Data)
 		}
 	}
+	began := w.env.Uptime()
 	err := w.log.commit(w.writes[:n])
+	stages.Log.Took(w.env.Uptime() - began)
 	if err != nil && !w.failing {
 		w.env.Log().Error("the log cannot be written; free some space or check the disk", "error", err)
 	}

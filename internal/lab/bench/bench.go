@@ -178,7 +178,7 @@ func (r *run) offer(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.meter = &meter{api: api.RetryingFor(clusterWait), nodes: map[string]*metered{}}
+	r.meter = &meter{api: api.RetryingFor(clusterWait), nodes: map[string]*metered{}, sites: &r.cluster.siteUsages}
 	r.evidence = check.Evidence{Plan: plan, NodeFaults: r.NodeFaults || r.OutsideFaults}
 	r.evidence.Fates = func(ctx context.Context, missing []load.Unanswered) ([]load.Fate, error) {
 		return generator.Fates(ctx, missing, cmp.Or(r.latePatience, latePatience))

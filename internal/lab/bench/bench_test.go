@@ -46,6 +46,7 @@ func TestSmallWorkload(t *testing.T) {
 		t.Fatal("the run failed", err)
 	}
 	checkKeys(t, report)
+	checkStages(t, report)
 	if kill := report.NodeFaults[1]; kill.RouteP99MS <= 0 || !strings.HasPrefix(kill.Role, "leader of lane 0") {
 		t.Errorf("the kill is reported as %+v", kill)
 	}

@@ -56,6 +56,8 @@ type cluster struct {
 	// listener is where they join, and replayers has their idle connections for replays.
 	listener  net.Listener
 	replayers chan io.ReadWriteCloser
+	// siteUsages has what they last reported.
+	siteUsages siteUsages
 	// generator, if set, has sessions open.
 	generator *load.Generator
 }

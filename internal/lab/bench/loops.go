@@ -111,7 +111,7 @@ func (r *run) runLoops(ctx context.Context, plan loops.Plan, program string) (_ 
 	for _, p := range providers {
 		p.Begin(zero)
 	}
-	r.meter = &meter{api: api, nodes: map[string]*metered{}}
+	r.meter = &meter{api: api, nodes: map[string]*metered{}, sites: &r.cluster.siteUsages}
 	if err := r.meter.run(ctx, zero.Add(plan.WarmUp()), zero.Add(plan.Duration)); err != nil {
 		return nil, err
 	}

@@ -226,7 +226,8 @@ func (r *Report) writeMeasured(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintf(w, "\ncalm\troute p99 %s ms\n", r.CalmRouteP99MS)
+	r.writeStages(w)
+	fmt.Fprintf(w, "calm\troute p99 %s ms\n", r.CalmRouteP99MS)
 	fmt.Fprint(w, "by second\troute p99")
 	for _, p99 := range r.RouteP99BySecondMS {
 		fmt.Fprintf(w, " %s", p99)

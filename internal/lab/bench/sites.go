@@ -25,10 +25,11 @@ import (
 // handshakeWait keeps a stray connection from holding up the sites.
 const handshakeWait = 5 * time.Second
 
-// A site makes a connection for its providers, and a new one for each replay. It begins each with a byte that says what it is for.
+// A site makes a connection for its providers, one for its usage, and a new one for each replay. It begins each with a byte that says what it is for.
 const (
 	forProviders byte = iota
 	forReplay
+	forUsage
 )
 
 // siteIdentity is shown by both ends of a site's connection. No node has it, so only
@@ -64,6 +65,9 @@ func (c *cluster) awaitSites(ctx context.Context, address string, count int) err
 				joining = nil
 			} else if purpose[0] == forReplay {
 				joining = c.replayers
+			} else if purpose[0] == forUsage {
+				go c.siteUsages.follow(conn)
+				continue
 			}
 			select {
 			case joining <- conn:
@@ -122,6 +126,11 @@ func ServeSite(ctx context.Context, dir, address string, progress io.Writer) (er
 	defer context.AfterFunc(ctx, func() { providing.Close() })()
 	running, end := context.WithCancel(ctx)
 	var serving errgroup.Group
+	go func() {
+		if conn, err := dialGenerator(running, credentials, address, forUsage); err == nil {
+			tellUsage(running, conn)
+		}
+	}()
 	serving.Go(func() error {
 		for {
 			replaying, err := dialGenerator(running, credentials, address, forReplay)

@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +51,9 @@ func TestProvidersOnOtherSites(t *testing.T) {
 	}
 	if report.Covered.ReplayWorkers != options.Sites {
 		t.Errorf("%d workers replayed the run, not the sites", report.Covered.ReplayWorkers)
+	}
+	if m := report.Machines; runtime.GOOS == "linux" && (len(m) != 1 || !slices.Contains(m[0].Nodes, "site-4") || !slices.Contains(m[0].Nodes, "worker-1")) {
+		t.Errorf("the machines are reported as %+v", m)
 	}
 	// The first check balances the sites' totals against the jobs', and the fourth their failures against the grid's.
 	if report.ChecksFailed > 0 || report.MissingReplies > 0 || report.Covered.Faults == 0 || report.Classes[0].Route.Samples == 0 {

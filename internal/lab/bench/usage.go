@@ -33,15 +33,19 @@ type Usage struct {
 	StampsPerS       float64 `json:"stamps_per_s"`
 	// WorkPerS stays steady on a busy machine, where cores and waits do not.
 	WorkPerS Work `json:"work_per_s"`
+	Breakdown
 }
 
 // meter samples the nodes' own reports of their usage.
 type meter struct {
-	api *client.Client
+	api   *client.Client
+	sites *siteUsages
 
 	mu    sync.Mutex
 	nodes map[string]*metered
 	usage Usage
+	// probes is set once scoring has begun.
+	probes *probes
 }
 
 type metered struct {
@@ -61,6 +65,7 @@ func (m *meter) run(ctx context.Context, from, to time.Time) error {
 	for _, n := range m.nodes {
 		n.cpu, n.work = 0, Work{}
 	}
+	m.probes = new(newProbes())
 	m.mu.Unlock()
 	from = time.Now()
 	before, err := m.laneTotals(ctx)
@@ -78,6 +83,7 @@ func (m *meter) run(ctx context.Context, from, to time.Time) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	u := &m.usage
+	u.Breakdown = m.probes.breakdown()
 	var work Work
 	for name, n := range m.nodes {
 		if name == generator {
@@ -128,8 +134,12 @@ func (m *meter) sample(ctx context.Context) error {
 		if now.StartedAt.AsTime().Equal(n.last.StartedAt.AsTime()) {
 			n.recent, n.work = n.recent-n.last.CpuSeconds, n.work.plus(workOf(n.last), -1)
 		}
+		if m.probes != nil {
+			m.probes.add(n.last, now)
+		}
 		n.cpu, n.last = n.cpu+n.recent, now
 	}
+	m.sites.addTo(m.probes)
 	var resident uint64
 	for _, now := range list.Nodes {
 		resident += now.ResidentBytes

@@ -81,6 +81,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if role == model.Worker {
 		s.gauge("worker_copies", "Copies of shards that the worker runs.", uint64(status.Copies))
 	} else {
+		collectStages(out)
 		s.gauge("disk_lasts_seconds", "How long the free space lasts at its recent rate of shrinking; 0 if it is not shrinking.", status.DiskLastsSeconds)
 	}
 	for _, replica := range status.Replicas {

@@ -51,6 +51,7 @@ type Writer struct {
 	riding    func()
 	pace      pace
 	busyUntil time.Duration
+	timing    timing
 }
 
 type proposal struct {
@@ -157,6 +158,7 @@ func (w *Writer) Add(in *model.Input) {
 // Admit adds the next input of a stream, which is also given packed.
 func (w *Writer) Admit(in *model.Input, packed []byte) {
 	w.Streams.Note(in)
+	w.timing.admitted(w.env)
 	if w.entry = append(w.entry, packed...); len(w.entry) >= entryBytes {
 		w.Propose()
 	}
@@ -207,6 +209,7 @@ func (w *Writer) Propose() {
 		return
 	}
 	now := w.env.Uptime()
+	w.timing.proposed(w.log.Lane, index, now)
 	w.pace.bytes += len(w.entry)
 	w.proposed, w.entry = index, w.entry[:0]
 	w.spacing.Note(now, w.pace.beat())
@@ -234,7 +237,9 @@ func (w *Writer) AnswerOnCommit(to actor.Addr, msg proto.Message) {
 // Committed takes the index of each entry of the term that commits.
 func (w *Writer) Committed(index uint64) {
 	if len(w.uncommitted) > 0 && w.uncommitted[0].index == index {
-		w.pace.committed(w.env.Uptime() - w.uncommitted[0].at)
+		took := w.env.Uptime() - w.uncommitted[0].at
+		w.pace.committed(took)
+		commitStage(w.log.Lane).Took(took)
 		w.uncommitted = slices.Delete(w.uncommitted, 0, 1)
 	}
 	n := 0

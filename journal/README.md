@@ -180,6 +180,8 @@ from, and *early trials* are the measurements behind it.
 | [catching-up](catching-up.md) | An early checkpoint for a shard that lacks its third copy |
 | [hundreds-on-one-machine](hundreds-on-one-machine.md) | Why workers beyond a lane's copies are spares |
 | [separate-machines](separate-machines.md) | The route on real links, at ten times the load and on 400 nodes |
+| [stage-times](stage-times.md) | Histograms of each stage of a route in every node, and stolen processor time |
+| [floor](floor.md) | What a route would take on the same machines if Reprise took no time, derived step by step |
 | [where-routes-wait](where-routes-wait.md) | A trace of every stage: the leader's writes, collections that coincide, and what limits the route now |
 
 ## Checking

@@ -67,6 +67,7 @@ func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
 		`sum(reprise_replica_leader) == 3 and sum(reprise_lane_replica_healthy) == 9`,
 		`sum(reprise_worker_copies) == sum(reprise_shard_copies) > 0`,
 		`delta(reprise_verified_epoch[5s]) > 0`, `rate(reprise_lane_inputs_total[5s]) > 0`,
+		`histogram_quantile(0.99, rate(reprise_stage_seconds_bucket{stage="commit"}[5s])) > 0`, `count(reprise_stage_seconds_sum{stage="log"} > 0) == 3`,
 		`reprise_api_calls_total{method="Send", code="ok"} > 0`, `count(process_cpu_seconds_total) == 8`)
 	if _, body := get(free[0] + "/api/v1/rules"); strings.Contains(body, `"health":"err"`) {
 		t.Errorf("a rule fails: %s", body)

@@ -76,6 +76,10 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.ReplayWorkers, "replay-workers", 0, "processes that replay the grid (default: this one, with a worker for each core)")
 	flags.IntVar(&options.Sites, "sites", 0, "run the providers on `N` other machines, each with reprise bench-site (default: in this process)")
 	flags.StringVar(&options.Listen, "listen", ":7410", "wait for those at `HOST:PORT`")
+	// Tells the machines' share of a wait from Reprise's. Off, as its syncs take from the cluster's disks, and it adds up to 20 s:
+	// set it to judge a figure, and not to publish one. It gains no speed (journal/floor.md).
+	flags.BoolVar(&options.Floor, "floor", false, "also time bare chains with a route's hops, quorums and syncs")
+	flags.StringToStringVar(&options.Stations, "stations", nil, "for the floor of a given cluster, where reprise bench-station runs beside each node, as `NAME=HOST:PORT`")
 	addBenchFlags(command, &options, &asJSON)
 	command.MarkFlagsMutuallyExclusive("cluster", "slow-by")
 	return command

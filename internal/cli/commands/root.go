@@ -139,6 +139,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newBenchCommand(),
 		newBenchSiteCommand(),
+		newBenchStationCommand(),
 		newBenchLoopsCommand(),
 		newAuditCommand(),
 		newSimCommand(),

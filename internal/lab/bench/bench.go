@@ -65,6 +65,7 @@ type Options struct {
 	// Sites is how many other machines run the providers, each through ServeSite, and Listen is where they join.
 	Sites  int
 	Listen string
+	FloorOptions
 	// Progress takes a line for each stage.
 	Progress io.Writer
 }
@@ -81,6 +82,7 @@ type run struct {
 	cluster  *cluster
 	meter    *meter
 	evidence check.Evidence
+	floor    flooring
 
 	injected       []NodeFaultReport
 	replayWorkers  int
@@ -109,10 +111,14 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.Sites < 0 || o.Sites > replay.MaxMachines || o.Sites > 0 && o.Cluster == "" {
 		return nil, fmt.Errorf("--sites needs --cluster, and must be from 1 to %d", replay.MaxMachines)
 	}
+	if err := o.checkFloor(); err != nil {
+		return nil, err
+	}
 	err = onCluster(ctx, &o, func(r *run) (passed bool, err error) {
 		if o.StruckLane > uint(r.cluster.Lanes) {
 			return false, fmt.Errorf("--strike-lane must be from 0 to %d, the cluster's last lane", r.cluster.Lanes)
 		}
+		defer r.floor.close()
 		if err := r.offer(ctx); err != nil {
 			return false, err
 		}
@@ -122,7 +128,10 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 		if err := r.preview(); err != nil {
 			return false, err
 		}
-		report, err = r.judge(ctx)
+		if report, err = r.judge(ctx); err == nil {
+			err = r.timeStoppedFloor(ctx)
+			report.Floors = r.floor.report
+		}
 		return err == nil && report.ChecksFailed == 0, err
 	})
 	return report, err
@@ -192,7 +201,7 @@ func (r *run) offer(ctx context.Context) (err error) {
 	return err
 }
 
-// checkpoint takes the checkpoint that the sixth check replays from.
+// checkpoint takes the checkpoint that the sixth check replays from, and readies the floor.
 func (r *run) checkpoint(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, clusterWait)
 	defer cancel()
@@ -201,7 +210,7 @@ func (r *run) checkpoint(ctx context.Context) error {
 		return fmt.Errorf("taking a checkpoint: %w", err)
 	}
 	r.evidence.Grid.From = uint64(epoch)
-	return nil
+	return r.openFloor(ctx)
 }
 
 // accompany meters the cluster and injects the node faults while the clock runs.
@@ -210,6 +219,7 @@ func (r *run) accompany(ctx context.Context, zero time.Time) error {
 	r.say("offering %.0f messages/s from %.0f inputs/s for %g s", w.MessagesPerS(), w.InputsPerS(), w.DurationS)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.meter.run(ctx, zero.Add(w.WarmUp()), zero.Add(w.Duration())) })
+	group.Go(func() error { return r.timeFloor(ctx, zero) })
 	if r.NodeFaults {
 		group.Go(func() error { return r.injectFaults(ctx, zero) })
 	}
@@ -279,7 +289,7 @@ func roleOf(id model.NodeID, status *reprisev1.GetClusterResponse) string {
 // preview shows the waits before the checks, which take long after a large run. Only they can tell which missing replies were owed.
 func (r *run) preview() error {
 	o := r.evidence.Outcome
-	early := &Report{Usage: r.meter.usage, DeviceIdleShare: share(o.Idle, o.Results), TelemetryLagMS: ms(o.TelemetryLag)}
+	early := &Report{Usage: r.meter.usage, Floors: r.floor.report, DeviceIdleShare: share(o.Idle, o.Results), TelemetryLagMS: ms(o.TelemetryLag)}
 	early.addWaits(&r.evidence, r.injected)
 	r.say("not yet checked, and without %d inputs that were rejected or had no reply:", len(o.Unanswered))
 	table := newTable(r.Progress)

@@ -46,8 +46,9 @@ type cluster struct {
 	// readers are further clients, for the checks.
 	readers []*client.Client
 	// owned is set if the run started it, and faults if its nodes can be made to fail.
-	owned  bool
-	faults *nodefault.Injector
+	owned   bool
+	faults  *nodefault.Injector
+	stopped bool
 	// drawn holds the victim of each of the workload's node faults that strikes at random.
 	drawn     []model.NodeID
 	agents    []*live.Node
@@ -181,7 +182,7 @@ func (c *cluster) addAgent(provider string, driver agent.Driver, log *slog.Logge
 func (c *cluster) casualties() error {
 	var errs []error
 	for _, id := range c.Nodes() {
-		if c.owned && c.PID(id) == 0 {
+		if c.owned && !c.stopped && c.PID(id) == 0 {
 			errs = append(errs, fmt.Errorf("%s stopped by itself; see %s", id, c.LogPath(id)))
 		}
 	}
@@ -191,13 +192,28 @@ func (c *cluster) casualties() error {
 	return errors.Join(errs...)
 }
 
-func (c *cluster) close() (err error) {
+// stopLoad ends the sessions and agents of this process.
+func (c *cluster) stopLoad() {
 	if c.generator != nil {
 		c.generator.Close()
 	}
 	for _, running := range c.agents {
 		running.Close()
 	}
+	c.generator, c.agents = nil, nil
+}
+
+// stopNodes stops a cluster that the run has started.
+func (c *cluster) stopNodes() error {
+	if !c.owned || c.stopped {
+		return nil
+	}
+	c.stopped = true
+	return c.Stop()
+}
+
+func (c *cluster) close() error {
+	c.stopLoad()
 	if c.listener != nil {
 		c.listener.Close()
 	}
@@ -213,9 +229,7 @@ func (c *cluster) close() (err error) {
 	if c.api != nil {
 		c.api.Close()
 	}
-	if c.owned {
-		err = c.Stop()
-	}
+	err := c.stopNodes()
 	if c.faults != nil {
 		c.faults.Close()
 	}

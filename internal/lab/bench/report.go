@@ -47,6 +47,7 @@ type Report struct {
 	JobReplayMS     Millis  `json:"job_replay_ms"`
 
 	Usage
+	Floors
 	WorkPerMessage Work              `json:"work_per_message"`
 	StampedShare   float64           `json:"stamped_share"`
 	NodeFaults     []NodeFaultReport `json:"node_faults"`
@@ -180,10 +181,12 @@ func (r *Report) addNodeFaults(events []workload.Event, route *waits.Timeline) {
 	})))
 }
 
+func summarise(t *waits.Timeline, length time.Duration) WaitsReport {
+	return WaitsReport{t.Count(), ms(t.Percentile(0.5)), ms(t.Percentile(0.99)), ms(t.Worst(0, length)), ms(t.Longest())}
+}
+
 func (r *Report) addClass(plan *traffic.Plan, class int, w *load.Waits) {
-	summary := func(t *waits.Timeline) WaitsReport {
-		return WaitsReport{t.Count(), ms(t.Percentile(0.5)), ms(t.Percentile(0.99)), ms(t.Worst(0, plan.Duration())), ms(t.Longest())}
-	}
+	summary := func(t *waits.Timeline) WaitsReport { return summarise(t, plan.Duration()) }
 	c := ClassReport{
 		Name: plan.ClassName(class), Parts: plan.Layouts[class].AllParts(),
 		First: summary(&w.First), Route: summary(&w.Route), Submit: summary(&w.Submit), OutsideScope: summary(&w.Outside),
@@ -226,6 +229,7 @@ func (r *Report) writeMeasured(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	r.writeFloor(w)
 	r.writeStages(w)
 	fmt.Fprintf(w, "calm\troute p99 %s ms\n", r.CalmRouteP99MS)
 	fmt.Fprint(w, "by second\troute p99")

@@ -84,6 +84,8 @@ type job struct {
 	live    bool
 	program *Program
 	m       *vm.Machine
+	// held says that no process may run before the grid says go.
+	held bool
 	settings
 	// latestSettings are the last that any device has reported.
 	latestSettings vm.Value
@@ -189,7 +191,7 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 		switch {
 		case c.ending != nil:
 			c.windDown()
-		case c.runnable() && !c.throttled() && c.loan.missing == 0:
+		case c.runnable() && !c.throttled() && c.loan.missing == 0 && !c.held:
 			c.advance(fuel - used)
 		case len(c.loan.due) > 0:
 			c.takeBorrowed()
@@ -228,7 +230,7 @@ func (c *Cell) Wake() model.Time {
 	}
 	if c.loan.missing > 0 {
 		sooner(c.loan.deadline)
-	} else if c.runnable() {
+	} else if c.runnable() && !c.held {
 		sooner(max(c.solventAt(), c.restsUntil()))
 	}
 	return wake

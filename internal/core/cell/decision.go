@@ -30,6 +30,8 @@ func (c *Cell) decide(in *model.Input) {
 			continue
 		}
 		switch d := decision.Kind.(type) {
+		case *journalpb.Decision_Go:
+			c.held = false
 		case *journalpb.Decision_Granted:
 			c.granted(d.Granted)
 		case *journalpb.Decision_Moved:
@@ -93,7 +95,7 @@ func (c *Cell) start(s *journalpb.Start) {
 	}
 	c.allowance, c.refilled = c.earned(0, burst), c.now
 	c.refillPace()
-	c.usesLeft = s.MostUsed
+	c.usesLeft, c.held = s.MostUsed, s.Held
 	c.takeLoan(s.Loan)
 	c.sent, c.received = make([]uint64, c.parts), make([]uint64, c.parts)
 	for _, l := range s.Links[:min(len(s.Links), noLink)] {

@@ -79,15 +79,18 @@ func (c *Cell) payOwed(m *message) {
 	}
 }
 
-// walkPhase covers the phase, and the latest recount. A cell that has room has the bytes of the earlier rules.
+// walkPhase covers the phase, the hold and the latest recount. A cell that has room and is not held has the bytes of the earlier rules.
 func (c *Cell) walkPhase(k *codec) {
-	const isCramped = told + 1
+	const isCramped, isHeld = told + 1, 2 * (told + 1)
 	phase := c.phase
 	if c.cramped.until != 0 {
 		phase += isCramped
 	}
-	bounded(k, &phase, accepting, told+isCramped)
-	if c.phase = phase % isCramped; phase >= isCramped {
+	if c.held {
+		phase += isHeld
+	}
+	bounded(k, &phase, accepting, told+isCramped+isHeld)
+	if c.phase, c.held = phase%isCramped, phase >= isHeld; phase%isHeld >= isCramped {
 		bounded(k, &c.cramped.bytes, 0, maxCounter)
 		bounded(k, &c.cramped.until, 1, 1<<63-1)
 	}

@@ -101,6 +101,7 @@ func (g *Grid) turnAway(j *job, r *refusal, admitted bool) {
 func (g *Grid) launch(j *job, s *journalpb.Submit, admitted bool) {
 	start := &journalpb.Start{
 		Owner: s.Owner, Spec: s.Spec, ProgramHash: s.ProgramHash, Lanes: j.info.Lanes, Semantics: g.seal.Semantics, Author: s.Author,
+		Held: g.startsHeld(j),
 	}
 	if g.Rules().ListsDevices() {
 		start.MostUsed = maxDeviceUses + 1
@@ -130,11 +131,11 @@ func (g *Grid) launch(j *job, s *journalpb.Submit, admitted bool) {
 	g.drawFreed(j)
 	g.start(j, start, g.sharedProgram(start, seenBefore))
 	g.easeIn(j)
-	if s.Spec.Hosting != nil {
-		g.pool.Add(uint64(j.id), s.Owner, s.Spec.Hosting)
-		if j.loss != 0 && g.Rules().EndsSetBackScripts() {
-			g.out.suspects = append(g.out.suspects, suspect{job: j})
-		}
+	if !start.Held {
+		g.host(j)
+	}
+	if s.Spec.Hosting != nil && j.loss != 0 && g.Rules().EndsSetBackScripts() {
+		g.out.suspects = append(g.out.suspects, suspect{job: j})
 	}
 }
 

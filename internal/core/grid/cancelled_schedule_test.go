@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestACancelledScheduleWithdrawsItsStaleMemberToo(t *testing.T) {
-	knownbug.Fails(t, "schedule cancelled: true.*JOB_STATE_RUNNING, not")
 	for _, cancelled := range []bool{false, true} {
 		p := newPlanner(t)
 		p.step(planned("ada", &reprisev1.JobSpec{Schedule: &reprisev1.Timetable{GraceSeconds: 1}}))

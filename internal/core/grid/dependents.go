@@ -150,6 +150,7 @@ func (g *Grid) passOn(j *job) {
 			}
 		}
 	}
+	g.plans.stopListening(j)
 	if p, open := g.plans.all.Get(model.JobID(j.info.Parent)); open {
 		g.endMember(p, j)
 	} else if j.info.Parent != 0 {

@@ -301,8 +301,8 @@ func (g *Grid) executeRequests(in *input) {
 	if p != nil && p.job.loss != 0 {
 		g.out.suspects = append(g.out.suspects, suspect{job: p.job})
 	}
-	if p != nil && g.plans.all.Len() > 0 {
-		g.hear(p.job)
+	if p != nil && g.plans.all.Len()+len(g.plans.orphans) > 0 {
+		g.hear(p)
 	}
 	for _, request := range in.requests.Requests {
 		if p == nil || p.ended || p.clearing != nil && p.clearing.ended != nil {

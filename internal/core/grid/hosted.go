@@ -8,6 +8,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
+// host makes a job's script, if it has one, wait for a runner.
+func (g *Grid) host(j *job) {
+	if needs := j.info.Spec.Hosting; needs != nil {
+		g.pool.Add(uint64(j.id), j.info.Owner, needs)
+	}
+}
+
 // hosted is the grid as hosting.Jobs.
 type hosted struct{ g *Grid }
 

@@ -111,6 +111,7 @@ func (g *Grid) load(state *journalpb.GridState) error {
 		g.ended = append(g.ended, j)
 		g.endedBytes += j.weight
 	}
+	g.plans.orphans = state.Unheard
 	return g.loadPlans(state.Plans)
 }
 

@@ -191,7 +191,6 @@ func (g *Grid) endMember(p *plan, j *job) {
 		return
 	}
 	p.Running = slices.Delete(p.Running, at, at+1)
-	g.hear(j)
 	tally, array := g.tally(p), p.spec().Array
 	if tally.Failed == 0 {
 		tally.Decisive = uint64(j.id)

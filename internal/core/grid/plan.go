@@ -40,7 +40,9 @@ type plans struct {
 	owned      map[string]int
 	// started has, for each owner and in order, the epochs in which plans started the jobs that are live.
 	started map[string][]uint64
-	// wake is no later than the next time of any schedule.
+	// orphans are the members that have not begun, of schedules that have ended.
+	orphans []*journalpb.GridUnheard
+	// wake is no later than the next time of any schedule, nor than the present while a member has not begun.
 	wake int64
 	// prescribed is nil, but in a trial.
 	prescribed map[model.Epoch][]PlannedStart
@@ -199,7 +201,9 @@ func (g *Grid) endPlan(p *plan, state reprisev1.JobState, why *refusal) {
 	if info.Reason, info.Error = why.reason, why.text; p.spec().Array != nil {
 		info.Result = study.ArrayResult(p.Plan.Kept)
 	} else if p.spec().Schedule != nil {
-		g.tally(p).Next = nil
+		if g.tally(p).Next = nil; g.Rules().HoldsScheduledMembers() {
+			g.plans.orphans = append(g.plans.orphans, p.Unheard...)
+		}
 	}
 	g.conclude(p.job, state)
 }

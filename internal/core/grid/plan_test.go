@@ -61,8 +61,12 @@ type planner struct {
 	jobs map[uint64]*reprisev1.Job
 	// args are those with which each job's part was started.
 	args map[uint64]string
-	// stalled stops the hash chain.
+	// stalled stops the workers: the hash chain stands, and no held part answers.
 	stalled bool
+	// silent are the held parts that have yet to answer.
+	silent []model.CellID
+	// released are the parts that were told to go.
+	released []model.CellID
 }
 
 func newPlanner(t *testing.T) *planner {
@@ -75,14 +79,23 @@ func (p *planner) after(wait model.Time, inputs ...model.Input) {
 	p.t.Helper()
 	p.apply(inputs...)
 	if !p.stalled {
-		p.chained = p.Epoch()
+		for _, cell := range p.silent {
+			p.apply(requests(cell, settled))
+		}
+		p.chained, p.silent = p.Epoch(), nil
 	}
 	outcome := p.seal(wait)
 	for _, job := range outcome.Jobs {
 		p.jobs[job.Id] = job
 	}
 	for _, in := range outcome.Decisions {
+		if slices.ContainsFunc(decisionsOf(p.t, in), (*journalpb.Decision).GetGo) {
+			p.released = append(p.released, in.Cell)
+		}
 		if start := starts.Of(&in); start != nil {
+			if start.Held {
+				p.silent = append(p.silent, in.Cell)
+			}
 			p.args[uint64(in.Cell.Job())] = start.Spec.ArgsJson
 			if from := start.ProgramFrom; from.GetEpoch() == uint64(p.Epoch()) && from.Cell > uint64(in.Cell) {
 				p.t.Fatalf("%v is to take its program from a later start", in.Cell)

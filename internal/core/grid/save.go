@@ -77,7 +77,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 	}
 	g.saveQueue(tail)
 	g.pool.Save(tail)
-	tail.Horizon = g.horizon
+	tail.Horizon, tail.Unheard = g.horizon, g.plans.orphans
 	now(tail)
 	for _, p := range g.savePlans() {
 		later(&journalpb.GridState{Plans: []*journalpb.GridPlan{p}})

@@ -54,12 +54,15 @@ func (g *Grid) keepSchedules() {
 		return
 	}
 	g.plans.wake = study.Never
+	if g.plans.orphans = g.judge(g.plans.orphans); len(g.plans.orphans) > 0 {
+		g.plans.wake = now
+	}
 	budget := passedPerEpoch
 	for _, p := range g.plans.all.Scan {
 		if p.spec().Schedule == nil {
 			continue
 		}
-		g.withdrawStale(p)
+		p.Unheard = g.judge(p.Unheard)
 		if p.DueJob != 0 && (p.Next <= now || p.Due+p.grace() < now || p.Due <= p.Recovered) {
 			why := missedWaiting
 			if p.DueJob = 0; p.awaitsMember() {

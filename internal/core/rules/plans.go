@@ -22,3 +22,7 @@ func (s Set) WithdrawsStaleMembers() bool { return s.Version() >= 5 }
 
 // RetriesRefusedMembers says that an array's retries cover members that were refused, and wait a while for a service that is missing.
 func (s Set) RetriesRefusedMembers() bool { return s.Version() >= 5 }
+
+// HoldsScheduledMembers says that a schedule's member runs nothing until the grid has heard all its parts in time, even if the schedule has ended.
+// Before, one that was withdrawn still ran until the cancellation reached it, and an ended schedule withdrew none.
+func (s Set) HoldsScheduledMembers() bool { return s.Version() >= 6 }

@@ -1703,6 +1703,7 @@ type Decision struct {
 	//	*Decision_Back
 	//	*Decision_Postponed
 	//	*Decision_Started
+	//	*Decision_Go
 	Kind isDecision_Kind `protobuf_oneof:"kind"`
 	// Who asked for a stop or a finish, if a client did. Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
@@ -1945,6 +1946,15 @@ func (x *Decision) GetStarted() *Started {
 	return nil
 }
 
+func (x *Decision) GetGo() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Go); ok {
+			return x.Go
+		}
+	}
+	return false
+}
+
 func (x *Decision) GetAuthor() *reprisev1.Author {
 	if x != nil {
 		return x.Author
@@ -2058,6 +2068,11 @@ type Decision_Started struct {
 	Started *Started `protobuf:"bytes,47,opt,name=started,proto3,oneof"`
 }
 
+type Decision_Go struct {
+	// A part that was started on hold may run. Since semantics 6.
+	Go bool `protobuf:"varint,48,opt,name=go,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -2101,6 +2116,8 @@ func (*Decision_Back) isDecision_Kind() {}
 func (*Decision_Postponed) isDecision_Kind() {}
 
 func (*Decision_Started) isDecision_Kind() {}
+
+func (*Decision_Go) isDecision_Kind() {}
 
 // The windows on a provider's devices have passed to another agent.
 type Succession struct {
@@ -2228,6 +2245,8 @@ type Start struct {
 	Loan        *Loan     `protobuf:"bytes,11,opt,name=loan,proto3" json:"loan,omitempty"`
 	// How many Used requests the grid takes from the cell. The last only says that the job's list is cut. Since semantics 4.
 	MostUsed uint32 `protobuf:"varint,12,opt,name=most_used,json=mostUsed,proto3" json:"most_used,omitempty"`
+	// No process runs before a go. Since semantics 6.
+	Held bool `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
 	// Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2346,6 +2365,13 @@ func (x *Start) GetMostUsed() uint32 {
 		return x.MostUsed
 	}
 	return 0
+}
+
+func (x *Start) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 func (x *Start) GetAuthor() *reprisev1.Author {
@@ -3300,7 +3326,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
 	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xbc\a\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xce\a\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -3326,7 +3352,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x04slow\x18\x1e \x01(\v2\x18.reprise.journal.v1.SlowH\x00R\x04slow\x12\x14\n" +
 	"\x04back\x18( \x01(\tH\x00R\x04back\x12\x1e\n" +
 	"\tpostponed\x18) \x01(\x04H\x00R\tpostponed\x127\n" +
-	"\astarted\x18/ \x01(\v2\x1b.reprise.journal.v1.StartedH\x00R\astarted\x12*\n" +
+	"\astarted\x18/ \x01(\v2\x1b.reprise.journal.v1.StartedH\x00R\astarted\x12\x10\n" +
+	"\x02go\x180 \x01(\bH\x00R\x02go\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
@@ -3337,7 +3364,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"\xf3\x03\n" +
+	"millicores\"\x87\x04\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.reprise.v1.JobSpecR\x04spec\x12!\n" +
@@ -3351,7 +3378,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\fprogram_from\x18\n" +
 	" \x01(\v2\x1c.reprise.journal.v1.StartRefR\vprogramFrom\x12,\n" +
 	"\x04loan\x18\v \x01(\v2\x18.reprise.journal.v1.LoanR\x04loan\x12\x1b\n" +
-	"\tmost_used\x18\f \x01(\rR\bmostUsed\x12*\n" +
+	"\tmost_used\x18\f \x01(\rR\bmostUsed\x12\x12\n" +
+	"\x04held\x18\r \x01(\bR\x04held\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06author\"4\n" +
 	"\bStartRef\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
@@ -3598,6 +3626,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Back)(nil),
 		(*Decision_Postponed)(nil),
 		(*Decision_Started)(nil),
+		(*Decision_Go)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -57,9 +57,11 @@ type GridState struct {
 	Runners    []*HostingRunner `protobuf:"bytes,110,rep,name=runners,proto3" json:"runners,omitempty"`
 	Scripts    []*HostedScript  `protobuf:"bytes,111,rep,name=scripts,proto3" json:"scripts,omitempty"`
 	// Researchers' recent use of the runners' cores.
-	CoreUses []*GridUse   `protobuf:"bytes,112,rep,name=core_uses,json=coreUses,proto3" json:"core_uses,omitempty"`
-	Plans    []*GridPlan  `protobuf:"bytes,140,rep,name=plans,proto3" json:"plans,omitempty"`
-	Horizon  *GridHorizon `protobuf:"bytes,150,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	CoreUses []*GridUse  `protobuf:"bytes,112,rep,name=core_uses,json=coreUses,proto3" json:"core_uses,omitempty"`
+	Plans    []*GridPlan `protobuf:"bytes,140,rep,name=plans,proto3" json:"plans,omitempty"`
+	// Those whose schedules have ended. Since semantics 6.
+	Unheard []*GridUnheard `protobuf:"bytes,141,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Horizon *GridHorizon   `protobuf:"bytes,150,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// In order of name.
 	People        []*Person `protobuf:"bytes,130,rep,name=people,proto3" json:"people,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -274,6 +276,13 @@ func (x *GridState) GetCoreUses() []*GridUse {
 func (x *GridState) GetPlans() []*GridPlan {
 	if x != nil {
 		return x.Plans
+	}
+	return nil
+}
+
+func (x *GridState) GetUnheard() []*GridUnheard {
+	if x != nil {
+		return x.Unheard
 	}
 	return nil
 }
@@ -498,8 +507,12 @@ type GridUnheard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The second from which it is too late to begin.
-	Stale         int64 `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
-	Withdrawn     bool  `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Stale     int64 `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	Withdrawn bool  `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// It runs nothing before the grid says go. Since semantics 6, like the next.
+	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// The parts of a held member that have yet to answer, in order.
+	Silent        []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +566,20 @@ func (x *GridUnheard) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *GridUnheard) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *GridUnheard) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
 }
 
 // The recent use of a project or, if one is named, of a researcher in it.
@@ -2371,8 +2398,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\xd1\n" +
-	"\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\x8d\v\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2406,6 +2432,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\ascripts\x18o \x03(\v2 .reprise.journal.v1.HostedScriptR\ascripts\x128\n" +
 	"\tcore_uses\x18p \x03(\v2\x1b.reprise.journal.v1.GridUseR\bcoreUses\x123\n" +
 	"\x05plans\x18\x8c\x01 \x03(\v2\x1c.reprise.journal.v1.GridPlanR\x05plans\x12:\n" +
+	"\aunheard\x18\x8d\x01 \x03(\v2\x1f.reprise.journal.v1.GridUnheardR\aunheard\x12:\n" +
 	"\ahorizon\x18\x96\x01 \x01(\v2\x1f.reprise.journal.v1.GridHorizonR\ahorizon\x123\n" +
 	"\x06people\x18\x82\x01 \x03(\v2\x1a.reprise.journal.v1.PersonR\x06people\"\xc6\x04\n" +
 	"\bGridPlan\x12\x10\n" +
@@ -2431,11 +2458,13 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\trecovered\x18\x11 \x01(\x03R\trecovered\x12\x17\n" +
 	"\adue_job\x18\x12 \x01(\x04R\x06dueJob\x12\x10\n" +
 	"\x03due\x18\x13 \x01(\x03R\x03due\x129\n" +
-	"\aunheard\x18\x14 \x03(\v2\x1f.reprise.journal.v1.GridUnheardR\aunheard\"S\n" +
+	"\aunheard\x18\x14 \x03(\v2\x1f.reprise.journal.v1.GridUnheardR\aunheard\"\x7f\n" +
 	"\vGridUnheard\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\x03R\x05stale\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"k\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\x12\x16\n" +
+	"\x06silent\x18\x05 \x03(\rR\x06silent\"k\n" +
 	"\aGridUse\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x1e\n" +
 	"\n" +
@@ -2685,41 +2714,42 @@ var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	28, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
 	3,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
 	1,  // 17: reprise.journal.v1.GridState.plans:type_name -> reprise.journal.v1.GridPlan
-	29, // 18: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
-	30, // 19: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
-	31, // 20: reprise.journal.v1.GridPlan.program:type_name -> reprise.journal.v1.Program
-	32, // 21: reprise.journal.v1.GridPlan.plan:type_name -> reprise.journal.v1.Plan
-	2,  // 22: reprise.journal.v1.GridPlan.unheard:type_name -> reprise.journal.v1.GridUnheard
-	33, // 23: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
-	22, // 24: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	22, // 25: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
-	22, // 26: reprise.journal.v1.GridPressure.full:type_name -> reprise.journal.v1.GridPressure.Owner
-	34, // 27: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	35, // 28: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	13, // 29: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	11, // 30: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	12, // 31: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	35, // 32: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	15, // 33: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	36, // 34: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	37, // 35: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	38, // 36: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	17, // 37: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	16, // 38: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	39, // 39: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	5,  // 40: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	40, // 41: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	41, // 42: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	31, // 43: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	42, // 44: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	43, // 45: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	21, // 46: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	6,  // 47: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	2,  // 18: reprise.journal.v1.GridState.unheard:type_name -> reprise.journal.v1.GridUnheard
+	29, // 19: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
+	30, // 20: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
+	31, // 21: reprise.journal.v1.GridPlan.program:type_name -> reprise.journal.v1.Program
+	32, // 22: reprise.journal.v1.GridPlan.plan:type_name -> reprise.journal.v1.Plan
+	2,  // 23: reprise.journal.v1.GridPlan.unheard:type_name -> reprise.journal.v1.GridUnheard
+	33, // 24: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
+	22, // 25: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	22, // 26: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
+	22, // 27: reprise.journal.v1.GridPressure.full:type_name -> reprise.journal.v1.GridPressure.Owner
+	34, // 28: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	35, // 29: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	13, // 30: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	11, // 31: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	12, // 32: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	35, // 33: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	15, // 34: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	36, // 35: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	37, // 36: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	38, // 37: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	17, // 38: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	16, // 39: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	39, // 40: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	5,  // 41: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	40, // 42: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	41, // 43: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	31, // 44: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	42, // 45: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	43, // 46: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	21, // 47: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	6,  // 48: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }

@@ -75,6 +75,7 @@ type Coverage struct {
 	Revoked      int `json:"spread_results_revoked"`
 	Taken        int `json:"results_taken"`
 	Scheduled    int `json:"scheduled_times"`
+	Withdrawn    int `json:"members_withdrawn"`
 }
 
 // Add sums the coverage of runs.
@@ -105,6 +106,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Revoked += other.Revoked
 	c.Taken += other.Taken
 	c.Scheduled += other.Scheduled
+	c.Withdrawn += other.Withdrawn
 }
 
 // Run runs one seed. log, if not nil, receives the faults and the nodes' logs.

@@ -55,11 +55,19 @@ func (c *client) submitStudy() {
 	c.study, c.spared = append(c.study, c.jobs[len(c.jobs)-1]), append(c.spared, c.jobs[len(c.jobs)-1])
 }
 
-// checkStudy demands that each result which a job took is its source's, with that job's faults, and that a schedule accounts for every second.
+// checkStudy demands that each result which a job took is its source's, with that job's faults, that a schedule accounts for every second,
+// and that no member which it has withdrawn gets to the end of its program.
 func (w *world) checkStudy(p *past) {
-	jobs := map[uint64]*reprisev1.Job{}
-	err := rederive.Grid(context.Background(), &source{past: p}, 1, p.head.Chained, func(_ model.Seal, outcome *grid.Outcome) error {
+	jobs, held := map[uint64]*reprisev1.Job{}, map[uint64]bool{}
+	err := rederive.Grid(context.Background(), &source{past: p}, 1, p.head.Chained, func(seal model.Seal, outcome *grid.Outcome) error {
 		for _, job := range outcome.Jobs {
+			if earlier := jobs[job.Id]; earlier == nil {
+				held[job.Id] = rules.Of(seal).HoldsScheduledMembers()
+			} else if earlier.Error == grid.Withdrawal && earlier.EndEpoch == 0 && job.EndEpoch != 0 && held[job.Id] {
+				if w.result.Coverage.Withdrawn++; job.State != reprisev1.JobState_JOB_STATE_CANCELLED {
+					w.violated(Delivery, "job %d was withdrawn, and yet is %v", job.Id, job.State)
+				}
+			}
 			if jobs[job.Id] = job; job.Members.GetNext() != nil {
 				w.checkSeconds(job)
 			}

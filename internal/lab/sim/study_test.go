@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestStudiesKeepThePromises(t *testing.T) {
 	t.Parallel()
@@ -17,5 +20,24 @@ func TestStudiesKeepThePromises(t *testing.T) {
 	}
 	if min(covered.Taken, covered.Scheduled, covered.Outsiders) == 0 {
 		t.Errorf("the runs are too tame: %+v", covered)
+	}
+}
+
+func TestNoStaleMemberRunsAfterAnOutageOfWorkers(t *testing.T) {
+	t.Parallel()
+	seed := uint64(firstStudySeed)
+	for !newWorld(seed, nil).studies() {
+		seed++
+	}
+	w := newWorld(seed, nil)
+	w.calm = true
+	w.net.After(2500*time.Millisecond, func() {
+		for _, n := range w.workers {
+			n.Crash()
+			w.net.After(8*time.Second, n.Start)
+		}
+	})
+	if result := w.run(); len(result.Violations) > 0 || result.Coverage.Withdrawn == 0 {
+		t.Errorf("%d members were withdrawn; violations: %v", result.Coverage.Withdrawn, result.Violations)
 	}
 }

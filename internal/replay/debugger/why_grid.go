@@ -85,7 +85,7 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 	job := in.cell.Job()
 	var wanted func(*gridInput) bool
 	switch d := all.Decisions[index].Kind.(type) {
-	case *journalpb.Decision_Start:
+	case *journalpb.Decision_Start, *journalpb.Decision_Go:
 		return w.start(in.job), nil
 	case *journalpb.Decision_Fault:
 		return w.fault(d.Fault.Fault, in)

@@ -561,6 +561,7 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_Zone
 	//	*ChangeTopologyRequest_LeaderZone
 	//	*ChangeTopologyRequest_RenewKeys
+	//	*ChangeTopologyRequest_Finalize
 	Change        isChangeTopologyRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -738,6 +739,15 @@ func (x *ChangeTopologyRequest) GetRenewKeys() *RenewKeys {
 	return nil
 }
 
+func (x *ChangeTopologyRequest) GetFinalize() *FinalizeUpgrade {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeTopologyRequest_Finalize); ok {
+			return x.Finalize
+		}
+	}
+	return nil
+}
+
 type isChangeTopologyRequest_Change interface {
 	isChangeTopologyRequest_Change()
 }
@@ -809,6 +819,10 @@ type ChangeTopologyRequest_RenewKeys struct {
 	RenewKeys *RenewKeys `protobuf:"bytes,70,opt,name=renew_keys,json=renewKeys,proto3,oneof"`
 }
 
+type ChangeTopologyRequest_Finalize struct {
+	Finalize *FinalizeUpgrade `protobuf:"bytes,115,opt,name=finalize,proto3,oneof"`
+}
+
 func (*ChangeTopologyRequest_Lanes) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_Replicas) isChangeTopologyRequest_Change() {}
@@ -839,6 +853,56 @@ func (*ChangeTopologyRequest_LeaderZone) isChangeTopologyRequest_Change() {}
 
 func (*ChangeTopologyRequest_RenewKeys) isChangeTopologyRequest_Change() {}
 
+func (*ChangeTopologyRequest_Finalize) isChangeTopologyRequest_Change() {}
+
+// Turns on the newest rules and formats of the release that the nodes run, for good. Not for maintainers.
+// It is refused while a journal node, worker or runner has an earlier release, or is down.
+type FinalizeUpgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Goes ahead without the nodes that are down. It is off, as they may be on their way back to the old release:
+	// set it if each will be upgraded before it starts. It has no gain to measure (journal/one-protocol.md).
+	IgnoreDown    bool `protobuf:"varint,1,opt,name=ignore_down,json=ignoreDown,proto3" json:"ignore_down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgrade) Reset() {
+	*x = FinalizeUpgrade{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgrade) ProtoMessage() {}
+
+func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FinalizeUpgrade) GetIgnoreDown() bool {
+	if x != nil {
+		return x.IgnoreDown
+	}
+	return false
+}
+
 // Asks for the right to stop a node, or a zone's journal nodes and workers. It is granted once the cluster can do without them.
 // Until they have restarted and caught up, they are not replaced, and no node that stands in for them may stop.
 type LeaseStop struct {
@@ -856,7 +920,7 @@ type LeaseStop struct {
 
 func (x *LeaseStop) Reset() {
 	*x = LeaseStop{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +932,7 @@ func (x *LeaseStop) String() string {
 func (*LeaseStop) ProtoMessage() {}
 
 func (x *LeaseStop) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +945,7 @@ func (x *LeaseStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStop.ProtoReflect.Descriptor instead.
 func (*LeaseStop) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseStop) GetNode() string {
@@ -925,7 +989,7 @@ type ClaimNames struct {
 
 func (x *ClaimNames) Reset() {
 	*x = ClaimNames{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1001,7 @@ func (x *ClaimNames) String() string {
 func (*ClaimNames) ProtoMessage() {}
 
 func (x *ClaimNames) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1014,7 @@ func (x *ClaimNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimNames.ProtoReflect.Descriptor instead.
 func (*ClaimNames) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClaimNames) GetFirst() string {
@@ -987,7 +1051,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1063,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1076,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeNames) GetLast() []string {
@@ -1039,7 +1103,7 @@ type ProviderAgent struct {
 
 func (x *ProviderAgent) Reset() {
 	*x = ProviderAgent{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1115,7 @@ func (x *ProviderAgent) String() string {
 func (*ProviderAgent) ProtoMessage() {}
 
 func (x *ProviderAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1128,7 @@ func (x *ProviderAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderAgent.ProtoReflect.Descriptor instead.
 func (*ProviderAgent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProviderAgent) GetNode() string {
@@ -1092,7 +1156,7 @@ type RevokeCertificates struct {
 
 func (x *RevokeCertificates) Reset() {
 	*x = RevokeCertificates{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1168,7 @@ func (x *RevokeCertificates) String() string {
 func (*RevokeCertificates) ProtoMessage() {}
 
 func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1181,7 @@ func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificates.ProtoReflect.Descriptor instead.
 func (*RevokeCertificates) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeCertificates) GetNode() string {
@@ -1145,7 +1209,7 @@ type RenewKeys struct {
 
 func (x *RenewKeys) Reset() {
 	*x = RenewKeys{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1221,7 @@ func (x *RenewKeys) String() string {
 func (*RenewKeys) ProtoMessage() {}
 
 func (x *RenewKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1234,7 @@ func (x *RenewKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewKeys.ProtoReflect.Descriptor instead.
 func (*RenewKeys) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewKeys) GetNextKeys() map[string][]byte {
@@ -1191,7 +1255,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1267,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1280,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetReplicas) GetLane() uint32 {
@@ -1245,7 +1309,7 @@ type AddJournal struct {
 
 func (x *AddJournal) Reset() {
 	*x = AddJournal{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1321,7 @@ func (x *AddJournal) String() string {
 func (*AddJournal) ProtoMessage() {}
 
 func (x *AddJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1334,7 @@ func (x *AddJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddJournal.ProtoReflect.Descriptor instead.
 func (*AddJournal) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddJournal) GetNode() string {
@@ -1312,7 +1376,7 @@ type SetZone struct {
 
 func (x *SetZone) Reset() {
 	*x = SetZone{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1388,7 @@ func (x *SetZone) String() string {
 func (*SetZone) ProtoMessage() {}
 
 func (x *SetZone) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1401,7 @@ func (x *SetZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZone.ProtoReflect.Descriptor instead.
 func (*SetZone) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetZone) GetZone() string {
@@ -1371,7 +1435,7 @@ type Tolerance struct {
 
 func (x *Tolerance) Reset() {
 	*x = Tolerance{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1447,7 @@ func (x *Tolerance) String() string {
 func (*Tolerance) ProtoMessage() {}
 
 func (x *Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1460,7 @@ func (x *Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
 func (*Tolerance) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tolerance) GetJournals() int32 {
@@ -1446,7 +1510,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1522,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1535,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ZoneStatus) GetZone() string {
@@ -1507,7 +1571,7 @@ type ProblemGroup struct {
 
 func (x *ProblemGroup) Reset() {
 	*x = ProblemGroup{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1583,7 @@ func (x *ProblemGroup) String() string {
 func (*ProblemGroup) ProtoMessage() {}
 
 func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1596,7 @@ func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProblemGroup.ProtoReflect.Descriptor instead.
 func (*ProblemGroup) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProblemGroup) GetCause() string {
@@ -1561,7 +1625,7 @@ type DrainNode struct {
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1637,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1650,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainNode) GetNode() string {
@@ -1611,7 +1675,7 @@ type BalanceReplicas struct {
 
 func (x *BalanceReplicas) Reset() {
 	*x = BalanceReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1687,7 @@ func (x *BalanceReplicas) String() string {
 func (*BalanceReplicas) ProtoMessage() {}
 
 func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1700,7 @@ func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceReplicas.ProtoReflect.Descriptor instead.
 func (*BalanceReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type ChangeTopologyResponse struct {
@@ -1651,7 +1715,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1727,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1740,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeTopologyResponse) GetTopologyVersion() uint64 {
@@ -1703,7 +1767,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1779,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1792,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeclareLostRequest) GetNodes() []string {
@@ -1748,7 +1812,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1824,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1837,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeclareLostResponse) GetPending() string {
@@ -1856,7 +1920,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"grid_epoch\x18\n" +
 	" \x01(\x04R\tgridEpoch\x12#\n" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
-	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xf0\x05\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xab\x06\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -1876,8 +1940,12 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\vleader_zone\x183 \x01(\tH\x00R\n" +
 	"leaderZone\x126\n" +
 	"\n" +
-	"renew_keys\x18F \x01(\v2\x15.reprise.v1.RenewKeysH\x00R\trenewKeysB\b\n" +
-	"\x06changeJ\x04\b\b\x10\t\"\x85\x01\n" +
+	"renew_keys\x18F \x01(\v2\x15.reprise.v1.RenewKeysH\x00R\trenewKeys\x129\n" +
+	"\bfinalize\x18s \x01(\v2\x1b.reprise.v1.FinalizeUpgradeH\x00R\bfinalizeB\b\n" +
+	"\x06changeJ\x04\b\b\x10\t\"2\n" +
+	"\x0fFinalizeUpgrade\x12\x1f\n" +
+	"\vignore_down\x18\x01 \x01(\bR\n" +
+	"ignoreDown\"\x85\x01\n" +
 	"\tLeaseStop\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12/\n" +
@@ -1954,60 +2022,62 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
 	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
 	(*ChangeTopologyRequest)(nil),  // 2: reprise.v1.ChangeTopologyRequest
-	(*LeaseStop)(nil),              // 3: reprise.v1.LeaseStop
-	(*ClaimNames)(nil),             // 4: reprise.v1.ClaimNames
-	(*NodeNames)(nil),              // 5: reprise.v1.NodeNames
-	(*ProviderAgent)(nil),          // 6: reprise.v1.ProviderAgent
-	(*RevokeCertificates)(nil),     // 7: reprise.v1.RevokeCertificates
-	(*RenewKeys)(nil),              // 8: reprise.v1.RenewKeys
-	(*SetReplicas)(nil),            // 9: reprise.v1.SetReplicas
-	(*AddJournal)(nil),             // 10: reprise.v1.AddJournal
-	(*SetZone)(nil),                // 11: reprise.v1.SetZone
-	(*Tolerance)(nil),              // 12: reprise.v1.Tolerance
-	(*ZoneStatus)(nil),             // 13: reprise.v1.ZoneStatus
-	(*ProblemGroup)(nil),           // 14: reprise.v1.ProblemGroup
-	(*DrainNode)(nil),              // 15: reprise.v1.DrainNode
-	(*BalanceReplicas)(nil),        // 16: reprise.v1.BalanceReplicas
-	(*ChangeTopologyResponse)(nil), // 17: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostRequest)(nil),     // 18: reprise.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),    // 19: reprise.v1.DeclareLostResponse
-	nil,                            // 20: reprise.v1.NodeStatus.FilesAssumedMsEntry
-	nil,                            // 21: reprise.v1.RenewKeys.NextKeysEntry
-	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 23: google.protobuf.Duration
+	(*FinalizeUpgrade)(nil),        // 3: reprise.v1.FinalizeUpgrade
+	(*LeaseStop)(nil),              // 4: reprise.v1.LeaseStop
+	(*ClaimNames)(nil),             // 5: reprise.v1.ClaimNames
+	(*NodeNames)(nil),              // 6: reprise.v1.NodeNames
+	(*ProviderAgent)(nil),          // 7: reprise.v1.ProviderAgent
+	(*RevokeCertificates)(nil),     // 8: reprise.v1.RevokeCertificates
+	(*RenewKeys)(nil),              // 9: reprise.v1.RenewKeys
+	(*SetReplicas)(nil),            // 10: reprise.v1.SetReplicas
+	(*AddJournal)(nil),             // 11: reprise.v1.AddJournal
+	(*SetZone)(nil),                // 12: reprise.v1.SetZone
+	(*Tolerance)(nil),              // 13: reprise.v1.Tolerance
+	(*ZoneStatus)(nil),             // 14: reprise.v1.ZoneStatus
+	(*ProblemGroup)(nil),           // 15: reprise.v1.ProblemGroup
+	(*DrainNode)(nil),              // 16: reprise.v1.DrainNode
+	(*BalanceReplicas)(nil),        // 17: reprise.v1.BalanceReplicas
+	(*ChangeTopologyResponse)(nil), // 18: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),     // 19: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 20: reprise.v1.DeclareLostResponse
+	nil,                            // 21: reprise.v1.NodeStatus.FilesAssumedMsEntry
+	nil,                            // 22: reprise.v1.RenewKeys.NextKeysEntry
+	(*timestamppb.Timestamp)(nil),  // 23: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 24: google.protobuf.Duration
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	22, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	23, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
 	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	22, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	22, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
-	20, // 4: reprise.v1.NodeStatus.files_assumed_ms:type_name -> reprise.v1.NodeStatus.FilesAssumedMsEntry
-	9,  // 5: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	10, // 6: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	15, // 7: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	16, // 8: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	7,  // 9: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
-	22, // 10: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
-	4,  // 11: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
-	23, // 12: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
-	3,  // 13: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
-	11, // 14: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
-	8,  // 15: reprise.v1.ChangeTopologyRequest.renew_keys:type_name -> reprise.v1.RenewKeys
-	23, // 16: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
-	6,  // 17: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
-	22, // 18: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
-	21, // 19: reprise.v1.RenewKeys.next_keys:type_name -> reprise.v1.RenewKeys.NextKeysEntry
-	13, // 20: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	23, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	21, // 4: reprise.v1.NodeStatus.files_assumed_ms:type_name -> reprise.v1.NodeStatus.FilesAssumedMsEntry
+	10, // 5: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	11, // 6: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	16, // 7: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	17, // 8: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	8,  // 9: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
+	23, // 10: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	5,  // 11: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
+	24, // 12: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
+	4,  // 13: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
+	12, // 14: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
+	9,  // 15: reprise.v1.ChangeTopologyRequest.renew_keys:type_name -> reprise.v1.RenewKeys
+	3,  // 16: reprise.v1.ChangeTopologyRequest.finalize:type_name -> reprise.v1.FinalizeUpgrade
+	24, // 17: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
+	7,  // 18: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
+	23, // 19: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	22, // 20: reprise.v1.RenewKeys.next_keys:type_name -> reprise.v1.RenewKeys.NextKeysEntry
+	14, // 21: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -2031,6 +2101,7 @@ func file_reprise_v1_cluster_proto_init() {
 		(*ChangeTopologyRequest_Zone)(nil),
 		(*ChangeTopologyRequest_LeaderZone)(nil),
 		(*ChangeTopologyRequest_RenewKeys)(nil),
+		(*ChangeTopologyRequest_Finalize)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2038,7 +2109,7 @@ func file_reprise_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -13,7 +14,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 	"github.com/reprise-grid/reprise/test/tier"
 )
 
@@ -42,11 +42,10 @@ func TestADeadAgentIsStillListedAfterTheJournalNodesRestart(t *testing.T) {
 	}
 }
 
-// An earlier release kept no roll, and a configuration names workers that need never run.
+// An earlier release kept no roll, and a configuration names workers that need never run. So it is a warning, and no problem.
 func TestAWorkerThatStaysDownAfterAnUpgradeIsMissed(t *testing.T) {
 	tier.RealClock(t)
 	t.Parallel()
-	knownbug.Fails(t, "worker-3 is forgotten")
 	c := nodetest.New(t, local.Shape{Journals: 1, Lanes: 1, Workers: 3})
 	cluster := operator.Cluster{API: c.Client}
 	c.Start(c.Nodes()...)
@@ -57,7 +56,7 @@ func TestAWorkerThatStaysDownAfterAnUpgradeIsMissed(t *testing.T) {
 	c.Wait(c.Submit(returnsOne, nil))
 	status, err := cluster.Status(t.Context())
 	must(t, err)
-	if !slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool { return node.Node == "worker-3" }) {
-		t.Error("worker-3 is forgotten")
+	if warnings := strings.Join(status.Warnings, "\n"); strings.Count(warnings, "has not reported") != 1 || !strings.Contains(warnings, "worker-3 is in the configuration") {
+		t.Errorf("worker-3 alone should be missed: %q", status.Warnings)
 	}
 }

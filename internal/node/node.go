@@ -139,7 +139,10 @@ func runRole(ctx context.Context, o Options, credentials *pki.Credentials, fs di
 }
 
 func (o *Options) meshConfig(credentials *pki.Credentials, members *access.Members) live.Config {
-	config := live.Config{TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, Skew: o.Skew, Log: o.Log}
+	config := live.Config{
+		TLS: credentials, Peers: o.Cluster.MeshAddresses(), Pinned: o.Dial, Allow: members.Allow, AllowPrevious: members.AllowPrevious,
+		Skew: o.Skew, Log: o.Log,
+	}
 	if o.identity != nil {
 		config.Introducer = o.identity
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
@@ -40,6 +41,7 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 		Settings: o.runnerSettings(), Node: uint32(o.ID), Folder: folder, Log: o.Log,
 		Secrets: o.secretFolders(),
 		Poll: func(ctx context.Context, poll *journalpb.RunnerPoll) (*journalpb.Placements, error) {
+			poll.Semantics = model.Semantics
 			all := endpointsOf(members)
 			at := connect.NewClient[journalpb.RunnerPoll, journalpb.Placements](web, all[next%len(all)]+gateway.RunnerPath)
 			answer, err := at.CallUnary(ctx, connect.NewRequest(poll))

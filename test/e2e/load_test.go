@@ -54,6 +54,9 @@ type load struct {
 	longestWait  time.Duration
 	// answered counts the replies, and misplaced those that did not come once and in order.
 	answered, misplaced atomic.Int64
+	// sentAt has each message's time until its reply comes. longestRoute is the most between the two.
+	sentAt       sync.Map
+	longestRoute atomic.Int64
 	// lanes holds those on which a short job has run.
 	lanes sync.Map
 	jobs  atomic.Int64
@@ -97,6 +100,9 @@ func (u user) startLoad() *load {
 
 func (l *load) sendMessages(ctx context.Context) {
 	session, err := l.api.OpenSession(l.Context(), func(reply *reprisev1.Reply) {
+		if sent, known := l.sentAt.LoadAndDelete(reply.Tag); known {
+			l.longestRoute.Store(max(l.longestRoute.Load(), int64(time.Since(sent.(time.Time)))))
+		}
 		if l.answered.Add(1) != reply.Tag {
 			l.misplaced.Add(1)
 		}
@@ -108,6 +114,7 @@ func (l *load) sendMessages(ctx context.Context) {
 	context.AfterFunc(l.Context(), func() { session.Close() })
 	for tag := int64(1); ctx.Err() == nil; tag++ {
 		began := time.Now()
+		l.sentAt.Store(tag, began)
 		if err := session.Send(l.Context(), client.Message{Job: l.tally, Tag: tag, WantReply: true}); err != nil {
 			l.Errorf("message %d: %v", tag, err)
 			return
@@ -117,6 +124,9 @@ func (l *load) sendMessages(ctx context.Context) {
 		time.Sleep(2 * time.Millisecond)
 	}
 }
+
+// takeLongestRoute returns the longest wait for a reply since the last call.
+func (l *load) takeLongestRoute() time.Duration { return time.Duration(l.longestRoute.Swap(0)) }
 
 // runJob runs a program that must return True.
 func (l *load) runJob(source string) bool {

@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/test/tier"
 )
@@ -29,7 +30,22 @@ type release struct {
 	build func() (string, error)
 }
 
-var releases = []release{newRelease("6c412bb", 1), newRelease("ed40cd2", 2), newRelease("09fbddb7", 3), newRelease("6b0dee3a", 4)}
+var releases = []release{
+	newRelease("6c412bb", 1), newRelease("ed40cd2", 2), newRelease("09fbddb7", 3), newRelease("6b0dee3a", 4), newRelease("794c98bf", 5),
+}
+
+// rolls reports whether the release's nodes can run beside this one's.
+func (r release) rolls() bool { return r.semantics == int(rules.Previous().Version()) }
+
+// takeOver starts a stopped cluster of the release with this source, and sees it through the switch.
+func (u user) takeOver(r release) {
+	u.Helper()
+	if u.ok("up", "--detach"); r.rolls() {
+		u.json("cluster").is("semantics", r.semantics)
+		u.change("finalize")
+	}
+	u.json("cluster").is("semantics", model.Semantics)
+}
 
 func newRelease(commit string, semantics int) release {
 	return release{commit, semantics, sync.OnceValues(func() (string, error) {
@@ -180,15 +196,16 @@ func upgradeUnderLoad(r release, old, u user, stop func()) {
 	old.ok("devices", "fail", "alpha/q0")
 	waiting := old.start("patient", patient)
 	u.eventually("it waits for its device", func() bool { return strings.Contains(old.ok("reservations"), "waiting") })
-	u.fails("`reprise down`", "up", "--detach")
-	u.fails("stop every node", "cluster", "restart")
+	if !r.rolls() {
+		u.fails("`reprise down`", "up", "--detach")
+		u.fails("stop every node", "cluster", "restart")
+	}
 	// Agents from before leases have been told of both windows.
 	far, near := old.books("beta/q1", 600), old.books("alpha/q1", 30)
 	window := old.json("reservations", "--job", far)
 
 	stop()
-	u.ok("up", "--detach")
-	u.json("cluster").is("semantics", model.Semantics)
+	u.takeOver(r)
 	u.json("submit", "language.star", "--request-id", "elder").is("job", u.json("status", elder).at("job"))
 	u.asks(u.start("language", language), true)
 	u.asks(elder, r.semantics > 1)
@@ -274,8 +291,7 @@ func takeOverFolder(r release, old, u user) {
 	before := old.json("replay", ended.text("job")).replayed()
 	old.ok("down")
 
-	u.ok("up", "--detach")
-	u.json("cluster").is("semantics", model.Semantics)
+	u.takeOver(r)
 	ada.binary = ""
 	ada.json("send", counter, "1", "--reply").is("reply", 8)
 	u.asks(elder, r.semantics > 1)
@@ -283,7 +299,9 @@ func takeOverFolder(r release, old, u user) {
 	u.json("replay", ended.text("job")).is("hash", before.at("hash"))
 	u.contains(u.ok("logs", counter), "delivery")
 	u.json("replay").replayed()
-	refusesOldNodes(old, u)
+	if !r.rolls() {
+		refusesOldNodes(old, u)
+	}
 }
 
 func TestEachReleaseUpgradesAfterALongStop(t *testing.T) { fromEachRelease(t, upgradeAnHourLater) }

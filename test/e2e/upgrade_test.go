@@ -41,10 +41,10 @@ func TestAnUpgradeToTheNextSemanticsUnderLoad(t *testing.T) {
 	upgraded.dir = u.dir
 	l, next := u.startLoad(), fmt.Sprint(model.Semantics+1)
 
-	upgraded.fails("stop every node", "cluster", "restart")
 	u.change("add-lane")
-	u.ok("down")
-	upgraded.ok("up", "--detach")
+	upgraded.change("restart")
+	u.json("cluster").is("semantics", model.Semantics)
+	upgraded.change("finalize")
 	switched := u.json("cluster").is("semantics", model.Semantics+1, "nodes.0.release", "other").number("epoch")
 	l.verifyAs(upgraded)
 

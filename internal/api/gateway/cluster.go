@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/overview"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 )
 
 // Checkpoint asks for a checkpoint of the whole grid, and returns its epoch.
@@ -97,13 +98,14 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 		for _, node := range status.Nodes {
 			g.judge(status, node)
 		}
-		status.Problems = slices.Concat(status.Problems, reshape.LinkProblems(status), reshape.FileProblems(status))
+		status.Problems = slices.Concat(status.Problems, reshape.LinkProblems(status), reshape.FileProblems(status), upgrade.Problems(status))
 		if advice := sealed.GetLaneAdvice(); advice != "" {
 			status.Warnings = append(status.Warnings, advice)
 		}
 	} else if g.problems != nil {
 		status.Problems = append(status.Problems, g.problems()...)
 	}
+	status.Warnings = append(status.Warnings, upgrade.Warnings(status)...)
 	overview.Add(status)
 	return status, sealed.GetTopology()
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -61,6 +63,9 @@ func (g *Gateway) answerRunner(ctx context.Context, r *connect.Request[journalpb
 	runner, report, save := ctx.Value(runnerKey{}).(model.NodeID), r.Msg.Report, r.Msg.Save
 	if report.GetOffer().GetNode() != uint32(runner) {
 		return nil, invalid("%s may report only under its own name", runner)
+	}
+	if rules.Named(r.Msg.Semantics).Version() < g.Rules().Version() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, upgrade.TooOld(runner.String()))
 	}
 	if slices.Contains(g.uplink.Topology().Drained, uint32(runner)) {
 		held, err := g.placements(ctx, runner)

@@ -23,6 +23,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 )
 
 // EndpointsHeader, once the topology has changed, holds its version and each journal node's URL.
@@ -35,12 +36,12 @@ const RecoveryHeader = "Reprise-Recovery"
 
 // ChangeTopology takes the next step of a change, and says what is still awaited.
 func (g *Gateway) ChangeTopology(ctx context.Context, req *connect.Request[reprisev1.ChangeTopologyRequest]) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
-	if err := operatorOnly(ctx, "change the topology"); err != nil {
+	if err := mayChange(ctx, req.Msg); err != nil {
 		return nil, err
 	}
 	for began := time.Now(); ; history.Sleep(ctx, statusWait/2) {
 		isLast := time.Since(began) > startWait
-		if response, err := g.stepTopology(ctx, req); !errors.Is(err, reshape.ErrUnfit) || isLast || ctx.Err() != nil {
+		if response, err := g.stepTopology(ctx, req); !errors.Is(err, reshape.ErrUnfit) && !errors.Is(err, upgrade.ErrDown) || isLast || ctx.Err() != nil {
 			return response, err
 		}
 	}
@@ -80,6 +81,9 @@ func (g *Gateway) stepTopology(ctx context.Context, req *connect.Request[reprise
 }
 
 func (g *Gateway) planChange(current *journalpb.Topology, status *reprisev1.GetClusterResponse, request *reprisev1.ChangeTopologyRequest) (*journalpb.Topology, string, error) {
+	if finalize := request.GetFinalize(); finalize != nil {
+		return upgrade.Finalize(current, status, g.unheardWorkers(current, status), finalize)
+	}
 	if _, now := g.uplink.Jobs.Seal(); reshape.IsGrant(request) {
 		return reshape.Grant(current, status, request, now)
 	}

@@ -24,7 +24,7 @@ func newClusterCommand() *cobra.Command {
 	}, showCluster)
 	// Off, so that a large cluster fits a screen: set it to find one node. It has no gain to measure (journal/zones.md).
 	command.Flags().Bool("all", false, "list every lane, node and problem of a large cluster")
-	command.AddCommand(newWaitCommand(), newMayStopCommand(), newPauseRepairCommand(), newTargetsCommand(), newRestartCommand(), newAcceptClocksCommand())
+	command.AddCommand(newWaitCommand(), newMayStopCommand(), newPauseRepairCommand(), newTargetsCommand(), newRestartCommand(), newAcceptClocksCommand(), newFinalizeCommand())
 	command.AddCommand(newLaneCommands()...)
 	command.AddCommand(newZoneCommands()...)
 	command.AddCommand(newMemberCommands()...)

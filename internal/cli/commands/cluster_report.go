@@ -28,6 +28,7 @@ func showCluster(ctx context.Context, r remote, _ []string) error {
 	if err != nil {
 		return err
 	}
+	operator.WarnOfUpgrade(status)
 	all, _ := r.command.Flags().GetBool("all")
 	return r.result(format.Message(status), clusterReport(status, all))
 }

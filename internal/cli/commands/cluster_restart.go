@@ -73,7 +73,7 @@ func newRestartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restart [NODE]...",
 		Short: "Restart this machine's nodes one at a time",
-		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it, as after a change of settings.\n" +
+		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it, with this executable, as in an upgrade.\n" +
 			"Without names, that is every node but the agents. Restarting an agent revokes its windows that are\n" +
 			"open or start within a second.",
 		Example: "  reprise cluster restart worker-2",

@@ -98,6 +98,7 @@ func up(command *cobra.Command, cluster *local.Cluster) error {
 	for _, problem := range cluster.ClocksAhead(ctx) {
 		fmt.Fprintf(command.ErrOrStderr(), "Check the date: %s.\n", problem)
 	}
+	fmt.Fprint(command.ErrOrStderr(), paragraph("Warning: %s.", cluster.UpgradeWarnings(ctx)))
 	fmt.Fprintf(command.ErrOrStderr(), "%d nodes are running. To use them:\n", len(cluster.Nodes()))
 	fmt.Fprintf(command.OutOrStdout(), "export %s=%s\n", client.ConfigEnv, shellescape.Quote(cluster.ClientPath()))
 	if cluster.Detach {

@@ -136,16 +136,6 @@ func Untrusted(err error) bool {
 	return untrusted
 }
 
-// EarlierRelease returns a journal node that runs one, if the status shows any.
-func EarlierRelease(status *reprisev1.GetClusterResponse) *reprisev1.NodeStatus {
-	for _, node := range status.GetNodes() {
-		if id, _ := model.ParseNode(node.Node); id.Role() == model.Journal && node.Up && node.Semantics < model.Semantics {
-			return node
-		}
-	}
-	return nil
-}
-
 // AwaitReady waits until a node that was started after that time, by its own clock, is ready.
 func (c Cluster) AwaitReady(ctx context.Context, node model.NodeID, startedAfter time.Time) error {
 	return c.Until(ctx, func() (string, error) {

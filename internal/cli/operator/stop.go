@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 )
 
@@ -27,7 +28,7 @@ func (c Cluster) LeaseStop(ctx context.Context, lease *reprisev1.LeaseStop) erro
 	if err != nil {
 		return err
 	}
-	if old := EarlierRelease(status); old != nil {
+	if old := JournalBefore(status, rules.Previous().Version()); old != nil {
 		return fmt.Errorf("%s runs the earlier release %s, which this one cannot work beside; to upgrade, stop every node and agent, and then start them all",
 			old.Node, old.Release)
 	}

@@ -510,7 +510,9 @@ type RunnerPoll struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *RunnerReport          `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	// The report is to be journaled.
-	Save          bool `protobuf:"varint,2,opt,name=save,proto3" json:"save,omitempty"`
+	Save bool `protobuf:"varint,2,opt,name=save,proto3" json:"save,omitempty"`
+	// The newest semantics that the runner's release knows. One that leaves it out knows 5.
+	Semantics     uint32 `protobuf:"varint,115,opt,name=semantics,proto3" json:"semantics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *RunnerPoll) GetSave() bool {
 		return x.Save
 	}
 	return false
+}
+
+func (x *RunnerPoll) GetSemantics() uint32 {
+	if x != nil {
+		return x.Semantics
+	}
+	return 0
 }
 
 // Runners that the grid counts on, and scripts.
@@ -659,11 +668,12 @@ const file_reprise_journal_v1_hosting_proto_rawDesc = "" +
 	"\aoffered\x18\v \x01(\bR\aoffered\"^\n" +
 	"\rHostingRunner\x125\n" +
 	"\x05offer\x18\x01 \x01(\v2\x1f.reprise.journal.v1.RunnerOfferR\x05offer\x12\x16\n" +
-	"\x06silent\x18\x02 \x01(\rR\x06silent\"Z\n" +
+	"\x06silent\x18\x02 \x01(\rR\x06silent\"x\n" +
 	"\n" +
 	"RunnerPoll\x128\n" +
 	"\x06report\x18\x01 \x01(\v2 .reprise.journal.v1.RunnerReportR\x06report\x12\x12\n" +
-	"\x04save\x18\x02 \x01(\bR\x04save\"\x85\x01\n" +
+	"\x04save\x18\x02 \x01(\bR\x04save\x12\x1c\n" +
+	"\tsemantics\x18s \x01(\rR\tsemantics\"\x85\x01\n" +
 	"\n" +
 	"Placements\x12;\n" +
 	"\arunners\x18\x01 \x03(\v2!.reprise.journal.v1.HostingRunnerR\arunners\x12:\n" +

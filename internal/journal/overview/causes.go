@@ -93,11 +93,11 @@ func (s survey) describe(o *outage) string {
 	case o.zone == "" && len(o.nodes) == 1:
 		return reshape.NodeProblems(s.nodes[o.nodes[0]])[0]
 	case o.zone == "":
-		return fmt.Sprintf("%d nodes are down or cut off (%s); start them, or remove them with `reprise cluster remove`", len(o.nodes), nodeList(o.nodes))
+		return fmt.Sprintf("%d nodes are down or cut off (%s); start them, or remove them with `reprise cluster remove`", len(o.nodes), NodeList(o.nodes))
 	}
 	extent := "zone"
 	if slices.ContainsFunc(s.zoned[o.zone], func(name string) bool { return s.nodes[name].Up }) {
 		extent = "most of zone"
 	}
-	return fmt.Sprintf("%s %s is down or cut off (%s); check its power and its network", extent, o.zone, nodeList(o.nodes))
+	return fmt.Sprintf("%s %s is down or cut off (%s); check its power and its network", extent, o.zone, NodeList(o.nodes))
 }

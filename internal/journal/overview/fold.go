@@ -53,7 +53,7 @@ func furtherSubjects(lines []string) string {
 			lanes = append(lanes, uint32(lane))
 		}
 	}
-	return strings.TrimSuffix(": "+strings.Trim(nodeList(named)+"; "+LaneList(lanes), "; "), ": ")
+	return strings.TrimSuffix(": "+strings.Trim(NodeList(named)+"; "+LaneList(lanes), "; "), ": ")
 }
 
 // LaneList writes "lane 1" or "lanes 1 to 4, 7", or nothing.
@@ -67,8 +67,8 @@ func LaneList(lanes []uint32) string {
 	return "lanes " + runs(lanes)
 }
 
-// nodeList writes "journal-2; worker-1 to 4, 7". It leaves out what names no node.
-func nodeList(names []string) string {
+// NodeList writes "journal-2; worker-1 to 4, 7". It leaves out what names no node.
+func NodeList(names []string) string {
 	numbers := map[model.Role][]uint32{}
 	for _, name := range names {
 		if id, err := model.ParseNode(name); err == nil {

@@ -65,7 +65,7 @@ func (s survey) warnOfZones() {
 	}
 	if strays := s.zoned[""]; len(strays) > 0 {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("no zone is known for %s, and such a node is used last and counts as lost with any; "+
-			"run `reprise cluster zone ZONE NODE...`", nodeList(strays)))
+			"run `reprise cluster zone ZONE NODE...`", NodeList(strays)))
 	}
 	if crowded := reshape.Crowded(s.GetClusterResponse); len(crowded) > 0 {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("one zone has half or more of the replicas of %s; "+

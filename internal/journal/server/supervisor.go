@@ -123,6 +123,9 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 			delete(s.departures, id)
 		}
 	}
+	if topology.Semantics > s.Topology().Semantics { // The gateway would hear of a switch later than this node's status says.
+		s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.PortGateway}, topology)
+	}
 	if s.cfg.OnTopology != nil {
 		s.cfg.OnTopology(topology)
 	}

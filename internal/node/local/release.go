@@ -10,19 +10,21 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 )
 
 var errEarlierRelease = errors.New("stop the whole cluster with `reprise down`, and then start it with this release")
 
-// CheckRelease refuses a cluster whose journal nodes still run an earlier release.
+// CheckRelease refuses a cluster whose journal nodes still run a release from before the last.
 func (c *Cluster) CheckRelease(ctx context.Context) error {
 	if !c.Running() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	if node := operator.EarlierRelease(c.status(ctx)); node != nil {
+	if node := operator.JournalBefore(c.status(ctx), rules.Previous().Version()); node != nil {
 		return fmt.Errorf("%s runs the earlier release %s; %w", node.Node, node.Release, errEarlierRelease)
 	}
 	return nil
@@ -34,4 +36,12 @@ func notReady(status *reprisev1.GetClusterResponse, id model.NodeID) error {
 		return fmt.Errorf("%s runs an earlier release; %w", id, errEarlierRelease)
 	}
 	return fmt.Errorf("%s is not ready", id)
+}
+
+// UpgradeWarnings says what an upgrade of the running cluster still lacks.
+func (c *Cluster) UpgradeWarnings(ctx context.Context) []string {
+	if status := c.status(ctx); status != nil {
+		return upgrade.Warnings(status)
+	}
+	return nil
 }

@@ -170,13 +170,6 @@ func (a *Authority) Credentials(id Identity) (*Credentials, error) {
 	return LoadCredentials(a.Cert, pair)
 }
 
-// MeshProtocol names, in the TLS handshake, the version of the frames and messages between nodes.
-// Nodes talk only under the same one.
-const MeshProtocol = "reprise-mesh/3"
-
-// meshProtocols adds the earlier ones. A handshake under those serves only to learn whom this node refuses.
-var meshProtocols = []string{MeshProtocol, "reprise-mesh/2", "reprise-mesh/1"}
-
 // MeshServer returns the configuration of a mesh port, which admits only the cluster's nodes.
 func (c *Credentials) MeshServer() *tls.Config {
 	return following(func() *tls.Config {
@@ -186,7 +179,7 @@ func (c *Credentials) MeshServer() *tls.Config {
 		// An earlier release logs that it needs an upgrade only if the handshake fails, and is named here only if
 		// that succeeds. It dials several times a second, so chance gives it both.
 		if rand.IntN(2) == 0 {
-			config.NextProtos = meshProtocols[:1]
+			config.NextProtos = SpokenProtocols
 		}
 		return config
 	})

@@ -58,6 +58,7 @@ type Leader struct {
 	intake    intake
 	// removalsTold says that the grid has been told of removed agents in this term.
 	removalsTold bool
+	finalizing   *finalizing
 }
 
 // Lead begins a term. Offers are answered through answers.
@@ -159,7 +160,11 @@ func (c *Leader) control(control *journalpb.Control) { tellGrid(c.log, c.writer,
 
 // tellGrid adds an input for the grid in this node's own name.
 func tellGrid(log *logbook.Log, writer *logbook.Writer, control *journalpb.Control) {
-	writer.Add(&model.Input{Kind: model.KindControl, Source: model.SourceOf(log.Env.Self().Node, 0), Body: model.Marshal(control)})
+	writer.Add(gridInput(log, control))
+}
+
+func gridInput(log *logbook.Log, control *journalpb.Control) *model.Input {
+	return &model.Input{Kind: model.KindControl, Source: model.SourceOf(log.Env.Self().Node, 0), Body: model.Marshal(control)}
 }
 
 // journalCeilings takes those of a data lane's leader. They pass the offers that wait, since each moment adds fuel that must be run.

@@ -56,9 +56,10 @@ func (c *Leader) trySeal() bool {
 	if !known {
 		return false
 	}
+	switches := !c.writer.Switched()
 	c.endEarlierRules()
 	next := model.Seal{
-		Epoch: c.writer.Epoch + 1, Time: now, Lanes: len(c.topology.Lanes) - 1,
+		Epoch: c.writer.Epoch + 1, Time: max(now, c.seal.Time+1), Lanes: len(c.topology.Lanes) - 1,
 		Semantics: c.writer.Semantics(), Settled: max(c.seal.Settled, c.settled()), Chained: c.chain.epoch, Doubted: c.pilot.Doubted(),
 	}
 	if c.checkpointTime == 0 {
@@ -69,13 +70,18 @@ func (c *Leader) trySeal() bool {
 		period *= idleCheckpoints
 	}
 	// Checkpoints are not piled on a cluster that has yet to verify the last one.
-	if len(c.wantCheckpoint) > 0 || next.Time >= c.checkpointTime+period && c.chain.epoch >= c.intake.checkpointEpoch {
+	// One at a switch spares later starts the older checkpoints, of which the oldest have no digest to be checked against.
+	wanted := len(c.wantCheckpoint) > 0 || switches
+	if wanted || next.Time >= c.checkpointTime+period && c.chain.epoch >= c.intake.checkpointEpoch {
 		hourly := next.Time/lastingEvery != c.checkpointTime/lastingEvery
-		next.Lasting = hourly || len(c.wantCheckpoint) > 0
+		next.Lasting = hourly || wanted
 		next.Checkpoint, c.checkpointTime, c.intake.checkpointEpoch, c.changed = true, next.Time, next.Epoch, false
 	}
-	c.proposeSeal(next)
-	c.recordSwitch()
+	if c.topology.Semantics == next.Semantics {
+		c.proposeSeal(next)
+	} else {
+		c.proposeSwitch(next)
+	}
 	for _, to := range c.wantCheckpoint {
 		c.writer.AnswerOnCommit(to, &meshpb.Sealed{Epoch: uint64(next.Epoch), ChainedEpoch: uint64(c.log.Ledger.Chained)})
 	}
@@ -83,8 +89,13 @@ func (c *Leader) trySeal() bool {
 	return true
 }
 
-func (c *Leader) proposeSeal(seal model.Seal) {
+// proposeSeal begins an entry with a seal, and with any inputs that must not be parted from it.
+func (c *Leader) proposeSeal(seal model.Seal, with ...*model.Input) {
 	c.seal = seal
-	in := seal.Input(model.KindSeal)
-	c.desk.BeginEpoch(seal, in.Append(nil), c.standby.gridAt)
+	first := seal.Input(model.KindSeal)
+	packed := first.Append(nil)
+	for _, in := range with {
+		packed = in.Append(packed)
+	}
+	c.desk.BeginEpoch(seal, packed, c.standby.gridAt)
 }

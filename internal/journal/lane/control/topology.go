@@ -45,9 +45,13 @@ func (c *Leader) setTopology(next *journalpb.Topology) {
 
 // changeTopology answers an operator with the topology that then holds.
 func (c *Leader) changeTopology(from actor.Addr, m *meshpb.SetTopology) {
+	if m.Topology.GetSemantics() > c.topology.Semantics {
+		c.finalize(from, m)
+		return
+	}
 	if next, err := logbook.NextTopology(c.topology, m.Topology, c.writer.Epoch); err == nil && c.writer.Admitting() {
 		if m.Author != nil { // It goes first, so that no topology is committed without it.
-			c.control(&journalpb.Control{Kind: &journalpb.Control_ChangeTopology{ChangeTopology: m.Request}, Author: m.Author})
+			c.control(act(m))
 		}
 		c.staff.unbalanced = true
 		c.barRunners(next)

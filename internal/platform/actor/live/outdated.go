@@ -12,10 +12,10 @@ import (
 // outdatedFor outlasts the pauses of a refused peer that still runs.
 const outdatedFor = 10 * time.Second
 
-// checkProtocol refuses a peer of an earlier release, once its certificate has named it.
+// checkProtocol refuses a peer from before the last release, once its certificate has named it.
 func (l *link) checkProtocol() error {
 	n, peer := l.peer.node, l.identity.Node
-	if l.state.NegotiatedProtocol == pki.MeshProtocol {
+	if slices.Contains(pki.SpokenProtocols, l.state.NegotiatedProtocol) {
 		n.outdated.Delete(peer)
 		return nil
 	}

@@ -1,0 +1,28 @@
+package access
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/upgrade"
+)
+
+// AllowPrevious sees each message from a node of the last release.
+//
+// After the switch, such a node stops at the first seal, marker or checkpoint of the new rules. A journal node without a
+// replica meets none, and would serve clients under the old ones. So it is heard only as far as it needs to be
+// named in the status, and to come to what stops it. A worker does nothing before it has a copy to run.
+func (m *Members) AllowPrevious(from model.NodeID, msg proto.Message) error {
+	if from.Role() != model.Journal || rules.InForce(m.Topology()) == rules.Previous() {
+		return nil
+	}
+	switch msg.(type) {
+	case *reprisev1.NodeStatus, *meshpb.NodeStatuses, *meshpb.GetTopology, *journalpb.Topology, *meshpb.ReplicaMessage, *meshpb.WatchMarkers:
+		return nil
+	}
+	return upgrade.TooOld(from.String())
+}

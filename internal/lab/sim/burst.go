@@ -30,7 +30,7 @@ func (w *world) scheduleBurst() {
 	at, length := w.between(faultsFor/8, faultsFor/2), w.between(time.Second, 5*time.Second)
 	w.net.After(at, func() {
 		for range burstJobs {
-			w.client.submitProgram(burstProgram(), &reprisev1.JobSpec{ArgsJson: burstArgs, Parts: 2})
+			w.client.submitProgram(w.program(burstProgram, "burst.star", burstSource), &reprisev1.JobSpec{ArgsJson: burstArgs, Parts: 2})
 			w.client.jobs[len(w.client.jobs)-1].ending = true
 		}
 	})

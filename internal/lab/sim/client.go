@@ -161,11 +161,7 @@ func (c *client) control(control *journalpb.Control) *sentInput {
 }
 
 func (c *client) submit(spec *reprisev1.JobSpec) {
-	program := jobProgram()
-	if c.world.rules.Version() != model.Semantics {
-		program = compileUnder(c.world.rules, "job.star", jobSource)
-	}
-	c.submitProgram(program, spec)
+	c.submitProgram(c.world.program(jobProgram, "job.star", jobSource), spec)
 }
 
 func (c *client) submitProgram(program *journalpb.Submit, spec *reprisev1.JobSpec) {

@@ -34,7 +34,7 @@ func (c *client) submitPlanner() {
 	args, _ := json.Marshal(map[string]any{
 		"device": deviceName(r.IntN(providers), longDevice), "kind": pick(r, "stated", "together", "patient", "plain", "queued", "queued anywhere", "queued together"), "avoid": freeRunning,
 	})
-	c.submitProgram(plannerProgram(), &reprisev1.JobSpec{
+	c.submitProgram(c.world.program(plannerProgram, "planner.star", plannerSource), &reprisev1.JobSpec{
 		ArgsJson: string(args), OnFault: reprisev1.OnFault(pick[int32](r, 0, 0, 0, 1)), NoFreedTime: r.IntN(5) == 0,
 	})
 }

@@ -143,7 +143,7 @@ func (w *world) settle() bool {
 	for quiet := 0; len(w.result.Violations) == 0; {
 		acknowledged := len(w.devices.acknowledged)
 		w.net.Run(100 * time.Millisecond)
-		if quiet++; !w.client.done() || !w.operator.done() || !w.drained() || len(w.devices.acknowledged) != acknowledged {
+		if quiet++; !w.client.done() || !w.operator.done() || !w.finalized() || !w.drained() || len(w.devices.acknowledged) != acknowledged {
 			quiet = 0
 		}
 		if quiet == quietPolls {

@@ -122,3 +122,18 @@ func TestAnUpgradeOutlivesItsLeaderBetweenTheClosingSealAndTheSwitch(t *testing.
 		})
 	}
 }
+
+func TestAnUpgradeIsFinalizedAmidFaults(t *testing.T) {
+	tier.Long(t)
+	for seed := uint64(firstUpgradeSeed); seed < firstUpgradeSeed+12*upgradeEvery; seed++ {
+		if upgrades(seed) {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(seed, nil)
+				if mustKeepPromises(t, w); w.topology.Semantics == model.Semantics || w.journal.ledgers[model.ControlLane].Seal.Semantics != model.Semantics {
+					t.Error("the run did not begin under the old rules, and end under the new ones")
+				}
+			})
+		}
+	}
+}

@@ -111,7 +111,7 @@ type journalMachine struct {
 }
 
 func newWorld(seed uint64, log *slog.Logger) *world {
-	w := &world{seed: seed, net: simnet.New(seed), log: slog.New(slog.DiscardHandler), rules: rules.Latest()}
+	w := &world{seed: seed, net: simnet.New(seed), log: slog.New(slog.DiscardHandler), rules: foundingRules(seed)}
 	if log != nil {
 		w.log, w.net.Log = log, log
 	}
@@ -200,6 +200,9 @@ func (w *world) start() {
 			w.operator = newOperator(w)
 			n.Spawn(actor.PortMonitor, w.operator.start)
 		}
+		if upgrades(w.seed) {
+			n.Spawn(actor.PortUsage, w.startFinalizer)
+		}
 	})
 	w.overloadWorkers()
 	w.watch()
@@ -221,7 +224,9 @@ func (w *world) addJournal(cfg server.Config) {
 		if cfg.Disk = n.Disk(); m.running != nil {
 			w.clocks.restarted = append(w.clocks.restarted, cfg.ID)
 		}
-		cfg.Configured, cfg.Lanes.Earlier = w.growth.configuredNodes(), w.rules.Version()
+		if cfg.Configured, cfg.Lanes.Earlier = w.growth.configuredNodes(), 0; w.rules.Version() < rules.Previous().Version() {
+			cfg.Lanes.Earlier = w.rules.Version()
+		}
 		cfg.HostGrid = new(gridhost.Spawner).Spawn
 		running, err := server.Open(cfg)
 		if err != nil {

@@ -105,7 +105,9 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered 
 				if busy[endpoint] {
 					continue
 				}
-				busy[endpoint] = true
+				if busy[endpoint] = true; next > first+1 {
+					c.counters.repeats.Add(1)
+				}
 				go func() {
 					began := time.Now()
 					response, err := method(apis[endpoint], attempts, request(c, req))
@@ -130,6 +132,9 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, answered 
 			}
 			if attempts.Err() != nil {
 				continue
+			}
+			if _, refused := retryHint(a.err); refused {
+				c.counters.refusals.Add(1)
 			}
 			retries.awaited = slices.Contains(busy, true)
 			// An attempt that is still under way may be what has revoked the caller's token.

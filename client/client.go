@@ -65,10 +65,11 @@ type cluster struct {
 	// replaying counts the open replays, and crowded those that have begun beside another.
 	replaying, crowded atomic.Int64
 	// latency is a moving average of the time to an answer, in nanoseconds.
-	latency atomic.Int64
-	reached atomic.Bool
-	now     atomic.Pointer[reading]
-	growth  atomic.Pointer[string]
+	latency  atomic.Int64
+	reached  atomic.Bool
+	counters counters
+	now      atomic.Pointer[reading]
+	growth   atomic.Pointer[string]
 	// history is the latest that a response has shown.
 	history atomic.Pointer[history]
 }

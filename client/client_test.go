@@ -148,6 +148,9 @@ func TestWhatIsRetried(t *testing.T) {
 		if _, err := c.Submit(t.Context(), &reprisev1.SubmitRequest{}); calls.Load() != wantCalls || (err == nil) != (wantCalls == 2) {
 			t.Errorf("after %v: %d calls and %v", planted, calls.Load(), err)
 		}
+		if got := c.Stats(); got.Repeats != uint64(wantCalls-1) || (got.Refusals == 1) != (planted == hinted) {
+			t.Errorf("after %v: %+v", planted, got)
+		}
 	}
 }
 

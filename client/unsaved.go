@@ -51,6 +51,7 @@ func (s *Session) holdBack(runs []*run, response *reprisev1.SendResponse) []*run
 	for _, u := range response.Unsaved {
 		unsaved[[2]uint64{u.Job, uint64(u.Part)}] = u
 	}
+	s.client.counters.refusals.Add(uint64(len(response.Unsaved)))
 	pause := time.Duration(response.RetryAfterMs) * time.Millisecond
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -23,6 +23,7 @@ func newBenchCommand() *cobra.Command {
 		scale, duration float64
 		seed            uint64
 		asJSON          bool
+		overload        func(*workload.Workload) error
 	)
 	command := &cobra.Command{
 		Use:   "bench FILE",
@@ -45,6 +46,9 @@ func newBenchCommand() *cobra.Command {
 					return errors.New("--duration must be at least 1 second")
 				}
 				options.Workload.SetDuration(duration)
+			}
+			if err := overload(options.Workload); err != nil {
+				return err
 			}
 			if err := prepareBench(command, &options); err != nil {
 				return err
@@ -80,6 +84,7 @@ func newBenchCommand() *cobra.Command {
 	// set it to judge a figure, and not to publish one. It gains no speed (journal/floor.md).
 	flags.BoolVar(&options.Floor, "floor", false, "also time bare chains with a route's hops, quorums and syncs")
 	flags.StringToStringVar(&options.Stations, "stations", nil, "for the floor of a given cluster, where reprise bench-station runs beside each node, as `NAME=HOST:PORT`")
+	overload = addOverloadFlags(command)
 	addBenchFlags(command, &options, &asJSON)
 	command.MarkFlagsMutuallyExclusive("cluster", "slow-by")
 	return command

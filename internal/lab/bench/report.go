@@ -46,6 +46,7 @@ type Report struct {
 	ReplaySpeedup   float64 `json:"replay_speedup"`
 	JobReplayMS     Millis  `json:"job_replay_ms"`
 
+	Overload
 	Usage
 	Floors
 	WorkPerMessage Work              `json:"work_per_message"`
@@ -157,6 +158,7 @@ func (r *Report) addWaits(e *check.Evidence, faults []NodeFaultReport) {
 			r.addNodeFaults(e.Plan.Events, &w.Route)
 		}
 	}
+	r.addOverload(e.Plan.Workload, e.Outcome)
 }
 
 // addNodeFaults takes one class's route waits into the figures of each node fault, and of the calm between them.
@@ -165,7 +167,7 @@ func (r *Report) addNodeFaults(events []workload.Event, route *waits.Timeline) {
 	const wake = time.Second
 	eventful := func(from, to time.Duration) bool {
 		return slices.ContainsFunc(events, func(e workload.Event) bool {
-			return e.Kind != workload.Readers && e.Kind != workload.Replay && e.Overlaps(from-wake, to)
+			return e.ChangesLoad() && e.Overlaps(from-wake, to)
 		})
 	}
 	for i := range r.NodeFaults {
@@ -244,11 +246,12 @@ func (r *Report) writeMeasured(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	r.Overload.write(w)
 	fmt.Fprintf(w, "system\t%.2f cores (%.2f in journal nodes), %.0f MB at peak\n", r.SystemCores, r.JournalCores, r.PeakMemoryMB)
 	work := r.WorkPerS
 	fmt.Fprintf(w, "each second\t%.0f frames in %.0f packets (%.0f MB), %.0f allocations (%.0f MB), %.0f context switches\n",
 		work.Frames, work.Packets, work.SentBytes/1e6, work.Allocations, work.AllocatedBytes/1e6, work.ContextSwitches)
-	fmt.Fprintf(w, "generator\t%.2f cores, %.0f MB at peak\n", r.GeneratorCores, r.GeneratorMemoryMB)
+	fmt.Fprintf(w, "generator\t%.2f cores, %.0f MB at peak, %s ms late at most\n", r.GeneratorCores, r.GeneratorMemoryMB, r.GeneratorLagMS)
 	fmt.Fprintf(w, "devices\t%.2f%% idle\n", 100*r.DeviceIdleShare)
 	fmt.Fprintf(w, "telemetry\t%s ms behind at the end\n", r.TelemetryLagMS)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/lab/bench/oracle"
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
+	"github.com/reprise-grid/reprise/internal/lab/bench/waits"
 )
 
 // books is one sender's account of what it offered and what came back. Its
@@ -18,6 +19,7 @@ type books struct {
 	open                     map[int64]*openInput
 	waits                    []Waits
 	warmUp                   Volume
+	finished                 waits.Counts
 	offered, saved, answered uint64
 	// owed counts the open inputs of each job.
 	owed      map[uint64]uint64
@@ -80,6 +82,10 @@ func (b *books) reply(tag int64, now time.Duration) {
 		}
 		in.Route, b.lastReply = false, now
 		w.addRoute(in.Input, in.Due, now-in.Due, b.outside(in.Job))
+		if in.Input.Sampled {
+			inside, atService := b.plan.Messages(in.Input)
+			b.finished.Add(now, (inside+atService)*traffic.SampleEvery)
+		}
 	}
 	if !in.First && !in.Route {
 		delete(b.open, tag)
@@ -107,6 +113,7 @@ type Account struct {
 	Unanswered     []Unanswered
 	Waits          []Waits
 	WarmUp         Volume
+	Finished       waits.Counts
 	Unacknowledged uint64
 	LastReply      time.Duration
 	// The rest is a provider's, and is as in an Outcome.
@@ -119,12 +126,12 @@ type Account struct {
 func (b *books) close() Account {
 	b.Lock()
 	defer b.Unlock()
-	a := Account{Totals: b.byJob, Waits: b.waits, WarmUp: b.warmUp, Unacknowledged: b.offered - b.saved, LastReply: b.lastReply}
+	a := Account{Totals: b.byJob, Waits: b.waits, WarmUp: b.warmUp, Finished: b.finished, Unacknowledged: b.offered - b.saved, LastReply: b.lastReply}
 	for _, in := range b.open {
 		in.Outside = b.outside(in.Job)
 		a.Unanswered = append(a.Unanswered, in.Unanswered)
 	}
-	b.byJob, b.waits = map[uint64]*traffic.Totals{}, make([]Waits, len(b.waits))
+	b.byJob, b.waits, b.finished = map[uint64]*traffic.Totals{}, make([]Waits, len(b.waits)), nil
 	return a
 }
 
@@ -145,6 +152,7 @@ func (a *Account) addTo(o *Outcome, jobs map[uint64]*Job, warmUp time.Duration) 
 		o.Waits[class].merge(&a.Waits[class])
 	}
 	o.WarmUp.Add(a.WarmUp)
+	o.Rates.Messages.Merge(a.Finished)
 	o.Unacknowledged += a.Unacknowledged
 	o.Scored = max(o.Scored, a.LastReply-warmUp)
 	o.Downs, o.Results, o.Idle = append(o.Downs, a.Downs...), o.Results+a.Results, o.Idle+a.Idle

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
 )
 
 // sendingResearchers is how many researchers send the client messages. With a session for every owner, nearly
@@ -22,6 +23,7 @@ type clients struct {
 	// These have one for each sending researcher.
 	sessions []*client.Session
 	own      []*client.Client
+	outboxes []*outbox
 	senders  []*sender
 	stopped  bool
 }
@@ -34,7 +36,8 @@ type sender struct {
 	targets ranks
 	random  *rand.Rand
 	// latest holds the job that each slot's last message went to.
-	latest []*tracked
+	latest  []*tracked
+	scratch []byte
 }
 
 func newClients(s *shared, slots [][]*slot) *clients {
@@ -61,7 +64,7 @@ func (c *clients) open(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.sessions = append(c.sessions, session)
+		c.sessions, c.outboxes = append(c.sessions, session), append(c.outboxes, &outbox{session: session})
 	}
 	return nil
 }
@@ -82,17 +85,23 @@ func (c *clients) receive(reply *reprisev1.Reply) {
 	c.reply(reply.Tag, now)
 }
 
-// run posts each message when it is due, until the end of the run.
+// run offers each message when it is due, until the end of the run.
 func (c *clients) run(ctx context.Context) error {
 	for {
 		now, next := c.clock.now(), never
 		for _, s := range c.senders {
 			for ; s.next <= now; s.advance() {
-				if err := c.post(s); err != nil {
-					return fmt.Errorf("sending a client message: %w", err)
-				}
+				c.address(s)
 			}
 			next = min(next, s.next)
+		}
+		for _, box := range c.outboxes {
+			if err := box.flush(c.write, c.acknowledge); err != nil {
+				return fmt.Errorf("sending a client message: %w", err)
+			}
+			if len(box.waiting) > 0 {
+				next = now
+			}
 		}
 		if next == never || !c.clock.until(ctx, nextTick(now, next)) {
 			c.Lock()
@@ -103,22 +112,33 @@ func (c *clients) run(ctx context.Context) error {
 	}
 }
 
-func (c *clients) post(s *sender) error {
+// address chooses the job of the message that is due, and enters it in the books.
+func (c *clients) address(s *sender) {
+	queue := func(job *tracked, ordinal uint64) {
+		box := c.outboxes[senderOf(job.Owner)]
+		box.waiting = append(box.waiting, letter{job.ID, s.class, ordinal})
+	}
 	target := s.targets.draw(s.random)
 	job := s.slots[target].current.Load()
 	if old := s.latest[target]; old != nil && old != job {
-		c.sessions[senderOf(old.Owner)].Forget(old.ID)
+		queue(old, 0)
 	}
 	s.latest[target] = job
-	in, payload := c.plan.Make(c.plan.ClientSource(s.class), s.ordinal, nil)
-	part, key := c.plan.ClientKey(in)
+	queue(job, s.ordinal)
+	var in traffic.Input
+	in, s.scratch = c.plan.Make(c.plan.ClientSource(s.class), s.ordinal, s.scratch[:0])
 	c.Lock()
+	defer c.Unlock()
 	c.offer(job.ID, c.totals(job.ID), in, s.next)
-	c.Unlock()
-	return c.sessions[senderOf(job.Owner)].Post(client.Message{
-		Job: job.ID, Part: part, Key: key, Tag: in.Tag, WantReply: c.plan.WantsReply(in),
+}
+
+func (c *clients) write(l letter) client.Message {
+	in, payload := c.plan.Make(c.plan.ClientSource(l.class), l.ordinal, nil)
+	part, key := c.plan.ClientKey(in)
+	return client.Message{
+		Job: l.job, Part: part, Key: key, Tag: in.Tag, WantReply: c.plan.WantsReply(in),
 		Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Raw{Raw: payload}},
-	}, c.acknowledge)
+	}
 }
 
 func (c *clients) acknowledge(err error) {

@@ -2,7 +2,6 @@
 // providers would, and notes what it offered and how long the answers took.
 // It judges nothing: package check does that from the Outcome.
 //
-// Devices and clients draw their inputs lazily from their own clocks. When the
-// cluster pushes back, inputs fall behind their due times instead of piling up
-// in memory, and the waits, which count from those times, show it.
+// Jobs and client messages fall due by the run's clock, whatever the cluster does. Devices draw their results
+// lazily, so when an agent pushes back, those fall behind instead of piling up. Every wait counts from the due time.
 package load

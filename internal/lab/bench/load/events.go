@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/lab/bench/hog"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 )
 
@@ -21,9 +22,13 @@ func (g *Generator) play(ctx context.Context, index int) {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	evenly := func(n int, do func(i int)) {
-		for i := 0; i < n && g.clock.until(ctx, e.Start()+(e.End()-e.Start())*time.Duration(i)/time.Duration(n)); i++ {
-			do(i)
+	evenly := func(n int, do func(i int, due time.Duration)) {
+		for i := range n {
+			due := e.Start() + (e.End()-e.Start())*time.Duration(i)/time.Duration(n)
+			if !g.clock.until(ctx, due) {
+				return
+			}
+			do(i, due)
 		}
 	}
 	own := func(i int) *rand.Rand { return draws(g.plan.Workload, drawEvents, index<<24|(i+1)) }
@@ -33,9 +38,9 @@ func (g *Generator) play(ctx context.Context, index int) {
 	case workload.Churn:
 		slots := g.roster.where(func(c *workload.Class) bool { return c.LifetimeS > 0 })
 		order := random.Perm(len(slots))
-		evenly(int(math.Round(e.Arg*float64(len(slots)))), func(i int) {
+		evenly(int(math.Round(e.Arg*float64(len(slots)))), func(i int, due time.Duration) {
 			select {
-			case slots[order[i]].churn <- struct{}{}:
+			case slots[order[i]].churn <- due:
 			default: // it is being replaced already
 			}
 		})
@@ -47,8 +52,25 @@ func (g *Generator) play(ctx context.Context, index int) {
 		}
 		tasks.Wait()
 	case workload.Replay:
-		evenly(count, func(i int) { tasks.Go(func() { g.replayOne(ctx, own(i)) }) })
+		evenly(count, func(i int, _ time.Duration) { tasks.Go(func() { g.replayOne(ctx, own(i)) }) })
+	case workload.HogStarts, workload.HogMessages:
+		if err := g.playHog(ctx, e); err != nil {
+			g.fail(fmt.Errorf("the hog: %w", err))
+		}
 	}
+}
+
+func (g *Generator) playHog(ctx context.Context, e workload.Event) error {
+	researcher, err := grant(ctx, g.operator, "hog")
+	if err != nil {
+		return err
+	}
+	h := hog.New(researcher)
+	defer g.note(func(o *Outcome) { o.Hog = new(h.Tally()) })
+	if e.Kind == workload.HogStarts {
+		return h.Start(ctx, e.Arg, e.End()-g.clock.now())
+	}
+	return h.Send(ctx, e.Arg, e.End()-g.clock.now())
 }
 
 // read follows the telemetry of one random job after another, from now on.

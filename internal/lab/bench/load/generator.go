@@ -20,7 +20,7 @@ import (
 const (
 	// parallelCalls is how many first submissions, or last finishes, are open at once.
 	parallelCalls = 1024
-	// parallelReplacements is how many jobs are being replaced at once, with two calls each. The wait for a turn counts as submit wait.
+	// parallelReplacements is how many jobs are being submitted at once, and how many finished. The wait for a turn counts as submit wait.
 	parallelReplacements = 32_768
 	// patience is how long the generator waits for a cluster that makes no progress.
 	patience     = 30 * time.Second
@@ -134,7 +134,7 @@ func (g *Generator) prepare(ctx context.Context, hooks Hooks) error {
 	g.roster.largestPartMiB = status.LargestPartMib
 	go func() { g.fail(fmt.Errorf("watching jobs: %w", g.roster.watch(ctx, status.Epoch))) }()
 	for _, slots := range [][]*slot{g.roster.where(isService), g.roster.where(isOrdinary)} {
-		if err := inParallel(ctx, slots, func(s *slot) error { return g.roster.submit(ctx, s, nil) }); err != nil {
+		if err := inParallel(ctx, slots, func(s *slot) error { return g.roster.fill(ctx, s) }); err != nil {
 			return err
 		}
 	}
@@ -183,6 +183,7 @@ func (g *Generator) offer(ctx context.Context, hooks Hooks) error {
 	for _, s := range g.roster.where(isOrdinary) {
 		background(func() error { return g.roster.occupy(ctx, s) })
 	}
+	tasks.Go(func() { g.sampleClients(ctx) })
 	for index := range g.plan.Events {
 		tasks.Go(func() { g.play(ctx, index) })
 	}
@@ -243,7 +244,8 @@ func (g *Generator) collect(ctx context.Context) (*Outcome, error) {
 	o.Scored, o.ReadRecords = g.plan.Duration()-g.plan.WarmUp(), g.readRecords.Load()
 	byID := map[uint64]*Job{}
 	g.roster.mu.Lock()
-	o.Waits = g.roster.submitWaits
+	o.Waits, o.Rates = g.roster.submitWaits, g.roster.rates
+	o.Rates.Ends = slices.Clone(o.Rates.Ends) // The roster still follows the jobs.
 	for _, job := range g.roster.jobs {
 		byID[job.ID] = new(job.Job)
 		o.Jobs = append(o.Jobs, byID[job.ID])

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
@@ -29,15 +27,20 @@ type slot struct {
 	request *reprisev1.SubmitRequest
 	// current is the latest job that the cluster accepted.
 	current atomic.Pointer[tracked]
-	// churn asks for the job to be replaced now.
-	churn chan struct{}
+	// drafted counts its jobs, and churn has the time from which the latest is to be replaced.
+	drafted int
+	churn   chan time.Duration
 }
 
 // tracked is a job that the generator follows. The roster's lock guards its state.
 type tracked struct {
 	Job
-	// terminated is closed once a fault is ending the job.
-	terminated chan struct{}
+	// ordinal is its place among its slot's jobs, and life lasts until the next is due.
+	ordinal int
+	life    context.Context
+	expire  context.CancelFunc
+	// settled is closed once the job has its id, or never will, and terminated once a fault is ending it.
+	settled, terminated chan struct{}
 }
 
 // roster submits jobs, follows their states and replaces them.
@@ -45,13 +48,14 @@ type roster struct {
 	*shared
 	owners ranks
 	slots  [][]*slot
-	// replacing bounds the open calls. Many more would starve the agents in this process.
-	replacing *semaphore.Weighted
+	// These bound the open calls. Many more would starve the agents in this process.
+	starting, finishing *semaphore.Weighted
 
 	mu sync.Mutex
 	// jobs is indexed by the number in the request id, which a change can name before Submit returns.
 	jobs        []*tracked
 	submitWaits []Waits
+	rates       Rates
 	succeeded   []uint64
 	ended       int
 	epoch       uint64
@@ -61,11 +65,11 @@ type roster struct {
 
 func newRoster(s *shared) *roster {
 	r := &roster{shared: s, owners: newRanks(s.plan.Researchers, s.plan.Skew), submitWaits: make([]Waits, len(s.plan.Classes))}
-	r.replacing = semaphore.NewWeighted(parallelReplacements)
+	r.starting, r.finishing = semaphore.NewWeighted(parallelReplacements), semaphore.NewWeighted(parallelReplacements)
 	for class, c := range s.plan.Classes {
 		slots := make([]*slot, c.Jobs)
 		for i := range slots {
-			slots[i] = &slot{class: class, number: i, random: draws(s.plan.Workload, drawSlots, class<<32|i), churn: make(chan struct{}, 1)}
+			slots[i] = &slot{class: class, number: i, random: draws(s.plan.Workload, drawSlots, class<<32|i), churn: make(chan time.Duration, 1)}
 		}
 		r.slots = append(r.slots, slots)
 	}
@@ -91,19 +95,35 @@ func (r *roster) as(job *tracked) *client.Client {
 	return r.researchers[job.Owner]
 }
 
-// submit fills a slot. A replacement for a terminated job has the same owner.
-func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
-	if s.request == nil {
-		var err error
-		if s.request, err = r.plan.Submission(s.class, s.number); err != nil {
-			return err
-		}
+// draft draws a slot's next job. A replacement for a terminated job has the same owner.
+func (r *roster) draft(ctx context.Context, s *slot, replaces *tracked) *tracked {
+	s.drafted++
+	job := &tracked{
+		Job: Job{Class: s.class, Slot: s.number, Owner: r.owners.draw(s.random)}, ordinal: s.drafted,
+		settled: make(chan struct{}), terminated: make(chan struct{}),
 	}
+	job.life, job.expire = context.WithCancel(ctx)
+	if replaces != nil {
+		job.Owner = replaces.Owner
+	}
+	return job
+}
+
+// fill submits a slot's first job.
+func (r *roster) fill(ctx context.Context, s *slot) (err error) {
+	if s.request, err = r.plan.Submission(s.class, s.number); err != nil {
+		return err
+	}
+	return r.submit(ctx, s, r.draft(ctx, s, nil), nil)
+}
+
+func (r *roster) submit(ctx context.Context, s *slot, job, replaces *tracked) error {
+	defer close(job.settled)
 	req := proto.CloneOf(s.request)
 	req.Spec.MemoryMib = min(req.Spec.MemoryMib, r.largestPartMiB) // the plan's figure is a generous guess
-	job := &tracked{Job: Job{Class: s.class, Slot: s.number, Owner: r.owners.draw(s.random)}, terminated: make(chan struct{})}
 	if replaces != nil {
-		job.Owner, job.Replaces, req.Spec.Replaces = replaces.Owner, replaces.ID, replaces.ID
+		<-replaces.settled
+		job.Replaces, req.Spec.Replaces = replaces.ID, replaces.ID
 	}
 	if sender := senderOf(job.Owner); sender != job.Owner && r.plan.Classes[s.class].ClientPerS > 0 {
 		req.Spec.SharedWith = []string{researcherName(sender)}
@@ -124,64 +144,10 @@ func (r *roster) submit(ctx context.Context, s *slot, replaces *tracked) error {
 	if replaces != nil && !r.outside(replaces.ID) || r.meetsOutage(s) {
 		r.reach(job.ID)
 	}
-	s.current.Store(job)
-	return nil
-}
-
-// occupy replaces a slot's job whenever its time is up or it is terminated, until the end of the run.
-func (r *roster) occupy(ctx context.Context, s *slot) error {
-	lifetime := workload.Seconds(r.plan.Classes[s.class].LifetimeS)
-	due := time.Duration(s.random.Float64() * float64(lifetime))
-	for {
-		job, ends := s.current.Load(), r.plan.Duration()
-		if lifetime > 0 {
-			ends = min(ends, due)
-		}
-		var replaces *tracked
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(ends - r.clock.now()):
-			due = ends
-		case <-s.churn:
-			due = r.clock.now()
-		case <-job.terminated:
-			due, replaces = r.clock.now(), job
-		}
-		if r.clock.now() >= r.plan.Duration() {
-			return nil
-		}
-		if err := r.replace(ctx, s, replaces); err != nil {
-			return err
-		}
-		if due >= r.plan.WarmUp() {
-			r.mu.Lock()
-			r.submitWaits[s.class].Submit.Add(due, r.clock.now()-due)
-			r.mu.Unlock()
-		}
-		due += time.Duration((0.5 + s.random.Float64()) * float64(lifetime))
-	}
-}
-
-// replace finishes a slot's job, unless it is the terminated one, and at once submits the next.
-func (r *roster) replace(ctx context.Context, s *slot, terminated *tracked) error {
-	if err := r.replacing.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer r.replacing.Release(1)
-	var finishing errgroup.Group
-	if old := s.current.Load(); terminated == nil {
-		finishing.Go(func() error { return r.finish(ctx, old) })
-	}
-	return cmp.Or(r.submit(ctx, s, terminated), finishing.Wait())
-}
-
-func (r *roster) finish(ctx context.Context, job *tracked) error {
 	r.mu.Lock()
-	job.Finished = true
-	r.mu.Unlock()
-	if _, err := r.as(job).Finish(ctx, job.ID); err != nil {
-		return fmt.Errorf("finishing job %d: %w", job.ID, err)
+	defer r.mu.Unlock()
+	if current := s.current.Load(); current == nil || current.ordinal < job.ordinal {
+		s.current.Store(job)
 	}
 	return nil
 }
@@ -217,7 +183,9 @@ func (r *roster) update(job *tracked, state *reprisev1.Job) {
 	job.State, job.Error, job.Result = state.State, state.Error, state.Result
 	job.StartEpoch, job.EndEpoch = state.StartEpoch, state.EndEpoch
 	if client.Final(job.State) {
-		r.ended++
+		if r.ended++; r.clock.running() {
+			r.rates.Ends.Add(r.clock.now(), 1)
+		}
 	}
 	switch job.State {
 	case reprisev1.JobState_JOB_STATE_SUCCEEDED:

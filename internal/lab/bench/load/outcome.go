@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/lab/bench/hog"
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/lab/bench/waits"
 )
@@ -19,6 +20,9 @@ type Outcome struct {
 	Unanswered []Unanswered
 	// Waits has one entry for each class.
 	Waits []Waits
+	Rates Rates
+	// Hog is set if the run had one.
+	Hog *hog.Tally
 
 	// Scored is the time from the end of the warm-up to the end of the run, or
 	// to the last reply if that is later.

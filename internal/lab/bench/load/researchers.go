@@ -28,16 +28,19 @@ func Enrol(ctx context.Context, operator *client.Client, researchers int) ([]*cl
 	grants, ctx := errgroup.WithContext(ctx)
 	grants.SetLimit(parallelGrants)
 	for i := range clients {
-		grants.Go(func() error {
-			token := pki.NewToken()
-			hash := pki.HashToken(token)
-			req := &reprisev1.CreateTokenRequest{User: researcherName(i), Hash: hash[:]}
-			if _, err := client.CallSlow(ctx, operator, grantTime, client.API.CreateToken, req); err != nil {
-				return fmt.Errorf("making a token for %s: %w", req.User, err)
-			}
-			clients[i] = operator.WithToken(token)
-			return nil
+		grants.Go(func() (err error) {
+			clients[i], err = grant(ctx, operator, researcherName(i))
+			return err
 		})
 	}
 	return clients, grants.Wait()
+}
+
+func grant(ctx context.Context, operator *client.Client, user string) (*client.Client, error) {
+	token := pki.NewToken()
+	hash := pki.HashToken(token)
+	if _, err := client.CallSlow(ctx, operator, grantTime, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: user, Hash: hash[:]}); err != nil {
+		return nil, fmt.Errorf("making a token for %s: %w", user, err)
+	}
+	return operator.WithToken(token), nil
 }

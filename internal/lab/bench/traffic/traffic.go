@@ -12,8 +12,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 )
 
-// sampleEvery is the share of inputs whose waits are measured.
-const sampleEvery = 64
+// SampleEvery is how many inputs there are for each whose waits are measured.
+const SampleEvery = 64
 
 // Plan is a workload with its sources numbered and its jobs laid out.
 //
@@ -98,7 +98,7 @@ func (p *Plan) Make(from int, number uint64, buf []byte) (Input, []byte) {
 		return in, buf
 	}
 	in.Noisy = draw>>8&(1<<shareBits-1) < s.noise
-	if in.Sampled = draw%sampleEvery == 0; in.Sampled {
+	if in.Sampled = draw%SampleEvery == 0; in.Sampled {
 		in.Tag |= p.SampledBit()
 	}
 	for i := range uint64(s.words) {

@@ -126,7 +126,7 @@ func recovery(p99BySecond []Millis, fromS, toS float64) *float64 {
 	return new(0.0)
 }
 
-func (o *Overload) write(w io.Writer) {
+func (o *Overload) writeOverload(w io.Writer) {
 	fmt.Fprintf(w, "pace\t%s; %d starts dropped\n", o.Pace, o.DroppedStarts)
 	for _, d := range o.Disturbances {
 		after := "no time was left to recover"

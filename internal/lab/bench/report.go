@@ -246,7 +246,7 @@ func (r *Report) writeMeasured(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
-	r.Overload.write(w)
+	r.writeOverload(w)
 	fmt.Fprintf(w, "system\t%.2f cores (%.2f in journal nodes), %.0f MB at peak\n", r.SystemCores, r.JournalCores, r.PeakMemoryMB)
 	work := r.WorkPerS
 	fmt.Fprintf(w, "each second\t%.0f frames in %.0f packets (%.0f MB), %.0f allocations (%.0f MB), %.0f context switches\n",

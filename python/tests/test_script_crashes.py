@@ -15,6 +15,7 @@ from datetime import UTC, datetime, timedelta
 
 import psutil
 from cluster import NODES, PATIENCE_S, ROOT, Cluster, Provider, Runner, eventually
+from cores import keep_to_cores
 
 EXAMPLE = ROOT / "examples" / "hydrogen.py"
 # So many jobs are run here, and as many are submitted.
@@ -212,8 +213,9 @@ class SubmittedTrial(Trial):
         return self.check(job, job.wait(2 * PATIENCE_S))
 
 
-def run_trials(binary, folder, numbers):
+def run_trials(binary, share, folder, numbers):
     """Takes trials from a shared iterator, and runs them in turn on a cluster of its own."""
+    keep_to_cores(share, 3)
     results = {}
     with ExitStack() as whole:
         grid = Cluster(binary, folder / "grid", runners=2)
@@ -245,7 +247,7 @@ def test_a_script_survives_a_fault_at_any_moment(cluster, tmp_path_factory):
         tmp_path_factory.mktemp("crashes") for _ in range(min(10, max(2, len(psutil.Process().cpu_affinity()) // 3)))
     ]
     with ThreadPoolExecutor(len(folders)) as pool:
-        shares = pool.map(lambda folder: run_trials(cluster.binary, folder, numbers), folders)
+        shares = pool.map(lambda each: run_trials(cluster.binary, *each, numbers), enumerate(folders))
         results = [result for share in shares for result in share.values()]
     assert len(results) == 2 * MOMENTS
     wrong = [result for result in results if result not in ("succeeded", "failed")]

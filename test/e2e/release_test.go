@@ -61,15 +61,20 @@ func newRelease(commit string, semantics int) release {
 	})}
 }
 
-// users returns one with the release, and the same user with this source.
-func (r release) users(t *testing.T) (old, upgraded user) {
+// binary skips the test if the release cannot be built here.
+func (r release) binary(t *testing.T) string {
 	tier.RealClock(t)
 	if output, err := exec.Command("git", "cat-file", "-e", r.commit+"^{commit}").CombinedOutput(); err != nil {
 		t.Skipf("this needs commit %s, from a clone with the whole history: %v: %s", r.commit, err, output)
 	}
+	return must(r.build())(t)
+}
+
+// users returns one with the release, and the same user with this source.
+func (r release) users(t *testing.T) (old, upgraded user) {
 	upgraded = newUser(t)
 	old = upgraded
-	old.binary = must(r.build())(t)
+	old.binary = r.binary(t)
 	t.Cleanup(func() { upgraded.ok("down") })
 	return old, upgraded
 }

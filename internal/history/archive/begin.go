@@ -151,7 +151,7 @@ func (a *Archive) withoutLostAncestors(ctx context.Context, origin *historypb.Or
 	}
 	for ancestor := origin.GetBefore(); ancestor != nil; ancestor = ancestor.Before {
 		if ancestor.Archive != "" {
-			return a.locate(ctx, &historypb.Origin{Archive: ancestor.Archive, Lineage: ancestor.Lineage, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens, Ended: origin.Ended})
+			return a.locate(ctx, &historypb.Origin{Archive: ancestor.Archive, Lineage: ancestor.Lineage, AsBegun: ancestor.AsBegun, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens, Ended: origin.Ended})
 		}
 	}
 	return &historypb.Origin{Founded: true, FirstTokens: origin.GetFirstTokens(), Ended: origin.GetEnded()}, nil

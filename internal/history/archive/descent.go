@@ -38,7 +38,7 @@ func CutOf(lane model.LaneID, snapshot wal.Snapshot) (*historypb.Position, error
 func Descend(parent *journalpb.ClusterName, parentOrigin *historypb.Origin, cuts []*historypb.Position) *historypb.Origin {
 	origin := &historypb.Origin{Lineage: LineageOf(parent), Cuts: cuts, FirstTokens: parentOrigin.GetFirstTokens(), Ended: parentOrigin.GetEnded()}
 	if o := parentOrigin; o != nil && !o.Founded {
-		origin.Before = &historypb.Origin{Archive: o.Archive, Lineage: cmp.Or(o.Lineage, Root), Before: o.Before}
+		origin.Before = &historypb.Origin{Archive: o.Archive, Lineage: cmp.Or(o.Lineage, Root), AsBegun: o.AsBegun, Before: o.Before}
 	}
 	return origin
 }
@@ -51,7 +51,7 @@ func (a *Archive) locate(ctx context.Context, origin *historypb.Origin) (*histor
 	located := &historypb.Origin{Archive: a.location, Cuts: origin.Cuts, FirstTokens: origin.FirstTokens, Ended: origin.Ended}
 	for ancestor := origin; ancestor != nil; ancestor = ancestor.Before {
 		located.Archive, located.Lineage = cmp.Or(ancestor.Archive, located.Archive), cmp.Or(ancestor.Lineage, Root)
-		located.Before = ancestor.Before
+		located.AsBegun, located.Before = ancestor.AsBegun, ancestor.Before
 		if located.Archive == a.location { // The recovery may have been made without it.
 			if err := TakeHeirsHorizon(ctx, a.location, located.Lineage); err != nil && !errors.Is(err, ErrSwept) {
 				return nil, err
@@ -81,24 +81,36 @@ func locateIn(ctx context.Context, origin *historypb.Origin) (found bool, _ erro
 	if ids, err := parent.lineageIDs(ctx); !slices.Contains(ids, origin.Lineage) {
 		return false, err
 	}
+	err = parent.findCuts(ctx, origin)
+	// The folders of earlier releases do not say that an ancestor was read as it began.
+	if errors.Is(err, errForeign) && !origin.AsBegun {
+		if origin.AsBegun = true; parent.findCuts(ctx, origin) == nil {
+			return true, nil
+		}
+	}
+	return err == nil, err
+}
+
+func (a *Archive) findCuts(ctx context.Context, origin *historypb.Origin) error {
+	origin.Segments, origin.Forks = nil, nil
 	for lane, cut := range origin.Cuts {
-		segments, forks, err := parent.leadingTo(ctx, model.LaneID(lane), cut)
+		segments, forks, err := a.leadingTo(ctx, model.LaneID(lane), cut, origin.AsBegun)
 		if err != nil {
-			return false, err
+			return err
 		}
 		origin.Segments, origin.Forks = append(origin.Segments, segments), append(origin.Forks, forks)
 	}
-	return true, nil
+	return nil
 }
 
 // leadingTo returns how many segments lead to a cut, and how many of the lane's forks are to be followed to find them.
-func (a *Archive) leadingTo(ctx context.Context, lane model.LaneID, cut *historypb.Position) (segments uint64, forks uint32, _ error) {
+func (a *Archive) leadingTo(ctx context.Context, lane model.LaneID, cut *historypb.Position, asBegun bool) (segments uint64, forks uint32, _ error) {
 	all, err := a.forksOf(ctx, lane)
 	if err != nil || cut.GetIndex() == 0 {
 		return 0, uint32(len(all)), err
 	}
 	for forks := len(all); forks >= 0; forks-- {
-		then, err := a.openParent(&historypb.Origin{Lineage: a.Lineage(), Forks: append(make([]uint32, lane), uint32(forks))})
+		then, err := a.openParent(&historypb.Origin{Lineage: a.Lineage(), AsBegun: asBegun, Forks: append(make([]uint32, lane), uint32(forks))})
 		if err != nil {
 			return 0, 0, err
 		}
@@ -120,6 +132,9 @@ func (a *Archive) endingAt(ctx context.Context, lane model.LaneID, cut *historyp
 	holes, err := a.ownHoles(ctx, lane)
 	if err != nil {
 		return 0, err
+	}
+	if a.pin.GetAsBegun() {
+		listed.count = listed.inherited
 	}
 	isCut := func(at *historypb.Position) bool { return at.Index == cut.Index && at.Time == cut.Time }
 	for count := listed.count; count > holes.Skip(0); count-- {

@@ -1,11 +1,13 @@
 package lineages
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
@@ -105,5 +107,32 @@ func TestALaneThatEndsNearTheStartOfItsBestLogIsArchivedOrRefused(t *testing.T) 
 	}
 	if len(outcomes) != 2 {
 		t.Errorf("the recoveries that succeed and fail are %v", outcomes)
+	}
+}
+
+// A lineage that has archived less than it began with is read as it began. Its heir inherits segments that the lineage itself does not,
+// and never reaches the archive. So the next heir must look for them in the same way. Seed 2701091702488 found this.
+func TestAnHeirFindsWhatItsParentTookFromAYoungLineage(t *testing.T) {
+	w := newWorld(t.Context(), 1, nil)
+	defer w.release()
+	w.foundSite()
+	w.archiveAll(func(*shift) {})
+	recoverAs := func(kind weather, named string) string {
+		parent, lineage := w.site.now.run.lineage, got(w.acceptLoss(kind, nobody, named))
+		w.begin(lineage)
+		maps.Copy(w.truth.hashes[lineage], w.truth.hashes[parent])
+		return lineage
+	}
+	young := recoverAs(sound, "")
+	record := got(identity.Open(w.identityOf(0, archiveSetting)))
+	must(w.site.open().Begin(w.ctx, record.Name(), record.Origin()))
+	for _, folder := range w.site.now.disks {
+		folder.Wipe()
+	}
+	recoverAs(sound, young)
+	recoverAs(unset, "")
+	w.archiveAll(func(*shift) {})
+	for _, l := range w.survey(w.site) {
+		w.audit(w.site, l)
 	}
 }

@@ -46,7 +46,7 @@ them, it takes 6.0 s against 3.4 s.
 ## Where a restore ends
 
 Lanes are archived independently, so their ends differ. The cut is the last epoch E that is whole in every lane and
-whose hash is archived. Three things were not obvious:
+whose hash is archived, unless [a lane had stalled](stalled-lanes.md). Three things were not obvious:
 
 - Cutting after E is wrong. A data lane's epoch stays open until the next marker, so the new leader would add inputs to
   an epoch whose digests are already saved. Each log therefore ends with the seal or marker of E+1.
@@ -98,5 +98,5 @@ A lineage writes its own copy of each pack that it needs, so that archiving does
 
 ## When a segment is archived
 
-A lane is cut into segments at each checkpoint, after 128 MiB, after a minute, or [5 s after activity](age.md), and one is archived once its epochs are verified. One replica uploads it, reads it back, and only then writes
+A lane is cut into segments at each checkpoint, after 128 MiB, after a minute, or [5 s after activity](age.md), and one is archived [without waiting for its hashes](stalled-lanes.md). One replica uploads it, reads it back, and only then writes
 its receipt; after 15 s the next replica tries. After `keep_local`, and a later lasting checkpoint of every shard, each replica compares the object with its own log before it drops that.

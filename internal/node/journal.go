@@ -96,7 +96,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer stopFiles()
 	history, err := keeper.Start(keeper.Config{
 		Self: o.ID, Dir: filepath.Join(o.DataDir, keeper.Folder), Journal: journal, Disk: fs, Changes: &grid.Changes, Mesh: mesh, Log: o.Log,
-		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term, Snapshot: journal.Log().Snapshot, Room: journal.Log(),
+		Archive: o.Cluster.ArchiveLocation(), KeepLocal: o.Cluster.KeepLocal.Duration, Term: journal.Log().Term, Snapshot: journal.Log().Snapshot, Room: journal.Log(), Entries: journal.Log(),
 		Client: &http.Client{Transport: o.identity.Transport(credentials.APITransport())}, Cluster: o.identity, FirstToken: bootstrap[:], SecureFiles: stored.Secure,
 	})
 	if err != nil {

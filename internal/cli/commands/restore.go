@@ -133,12 +133,15 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		if end.Losses != nil {
 			result["lost"] = end.Losses
 		}
+		if end.Unverified != nil {
+			result["unverified"] = end.Unverified
+		}
 		return json.NewEncoder(command.OutOrStdout()).Encode(result)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
-		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\nWhat the old cluster did after that is not in it.\n"+
+		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\n%sWhat the old cluster did after that is not in it.\n"+
 			"Repeat any later unshare, hold, revocation or removal of a node.\n",
-		end.Epoch, at, hash)
+		end.Epoch, at, hash, end.Unverified)
 	if err == nil && end.Losses != nil {
 		_, err = fmt.Fprint(command.OutOrStdout(), end.Losses)
 	}

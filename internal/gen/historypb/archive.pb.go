@@ -203,6 +203,113 @@ func (x *Frame) GetBlocks() []byte {
 	return nil
 }
 
+// Follows the AmendJobRequest in the notice of an amendment: a seal by which the change had taken effect. A history that has that seal has the change.
+type NoticeDate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,125,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Time          int64                  `protobuf:"varint,126,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoticeDate) Reset() {
+	*x = NoticeDate{}
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoticeDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoticeDate) ProtoMessage() {}
+
+func (x *NoticeDate) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoticeDate.ProtoReflect.Descriptor instead.
+func (*NoticeDate) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NoticeDate) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *NoticeDate) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+// The entries that a replica of a stalled lane had after the last closed segment. The latest may never have been committed.
+type Tail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of that segment.
+	Start         *Position `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Entries       [][]byte  `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Tail) GetStart() *Position {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Tail) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // Says that a lane gave up its segments from some number on, after an accepted loss. They stay
 // where they are, and the segments that take their numbers are named after the fork.
 type Fork struct {
@@ -221,7 +328,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +340,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[2]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +353,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fork) GetSegments() uint64 {
@@ -316,7 +423,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[3]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +435,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[3]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +448,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Origin) GetArchive() string {
@@ -465,7 +572,7 @@ type TableCopy struct {
 
 func (x *TableCopy) Reset() {
 	*x = TableCopy{}
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +584,7 @@ func (x *TableCopy) String() string {
 func (*TableCopy) ProtoMessage() {}
 
 func (x *TableCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[4]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +597,7 @@ func (x *TableCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableCopy.ProtoReflect.Descriptor instead.
 func (*TableCopy) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableCopy) GetFormat() uint32 {
@@ -537,7 +644,7 @@ type TableRun struct {
 
 func (x *TableRun) Reset() {
 	*x = TableRun{}
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[5]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +656,7 @@ func (x *TableRun) String() string {
 func (*TableRun) ProtoMessage() {}
 
 func (x *TableRun) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[5]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +669,7 @@ func (x *TableRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRun.ProtoReflect.Descriptor instead.
 func (*TableRun) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableRun) GetOffset() uint64 {
@@ -614,7 +721,7 @@ type KeptOrigin struct {
 
 func (x *KeptOrigin) Reset() {
 	*x = KeptOrigin{}
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[6]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +733,7 @@ func (x *KeptOrigin) String() string {
 func (*KeptOrigin) ProtoMessage() {}
 
 func (x *KeptOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_archive_proto_msgTypes[6]
+	mi := &file_reprise_history_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +746,7 @@ func (x *KeptOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptOrigin.ProtoReflect.Descriptor instead.
 func (*KeptOrigin) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_reprise_history_v1_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeptOrigin) GetFormat() uint32 {
@@ -682,7 +789,14 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\asection\x18\x02 \x01(\v2\x1b.reprise.history.v1.SectionR\asection\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\x04R\aentries\x12\x16\n" +
 	"\x06inputs\x18\x04 \x01(\x04R\x06inputs\x12\x16\n" +
-	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"m\n" +
+	"\x06blocks\x18\x05 \x01(\fR\x06blocks\"6\n" +
+	"\n" +
+	"NoticeDate\x12\x14\n" +
+	"\x05epoch\x18} \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04time\x18~ \x01(\x03R\x04time\"T\n" +
+	"\x04Tail\x122\n" +
+	"\x05start\x18\x01 \x01(\v2\x1c.reprise.history.v1.PositionR\x05start\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\"m\n" +
 	"\x04Fork\x12\x1a\n" +
 	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1f\n" +
@@ -735,36 +849,39 @@ func file_reprise_history_v1_archive_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_archive_proto_rawDescData
 }
 
-var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_history_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_reprise_history_v1_archive_proto_goTypes = []any{
 	(*Receipt)(nil),            // 0: reprise.history.v1.Receipt
 	(*Frame)(nil),              // 1: reprise.history.v1.Frame
-	(*Fork)(nil),               // 2: reprise.history.v1.Fork
-	(*Origin)(nil),             // 3: reprise.history.v1.Origin
-	(*TableCopy)(nil),          // 4: reprise.history.v1.TableCopy
-	(*TableRun)(nil),           // 5: reprise.history.v1.TableRun
-	(*KeptOrigin)(nil),         // 6: reprise.history.v1.KeptOrigin
-	(*Section)(nil),            // 7: reprise.history.v1.Section
-	(*journalpb.Topology)(nil), // 8: reprise.journal.v1.Topology
-	(*Position)(nil),           // 9: reprise.history.v1.Position
-	(*Hole)(nil),               // 10: reprise.history.v1.Hole
+	(*NoticeDate)(nil),         // 2: reprise.history.v1.NoticeDate
+	(*Tail)(nil),               // 3: reprise.history.v1.Tail
+	(*Fork)(nil),               // 4: reprise.history.v1.Fork
+	(*Origin)(nil),             // 5: reprise.history.v1.Origin
+	(*TableCopy)(nil),          // 6: reprise.history.v1.TableCopy
+	(*TableRun)(nil),           // 7: reprise.history.v1.TableRun
+	(*KeptOrigin)(nil),         // 8: reprise.history.v1.KeptOrigin
+	(*Section)(nil),            // 9: reprise.history.v1.Section
+	(*Position)(nil),           // 10: reprise.history.v1.Position
+	(*journalpb.Topology)(nil), // 11: reprise.journal.v1.Topology
+	(*Hole)(nil),               // 12: reprise.history.v1.Hole
 }
 var file_reprise_history_v1_archive_proto_depIdxs = []int32{
 	1,  // 0: reprise.history.v1.Receipt.frames:type_name -> reprise.history.v1.Frame
-	7,  // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
+	9,  // 1: reprise.history.v1.Receipt.state:type_name -> reprise.history.v1.Section
 	1,  // 2: reprise.history.v1.Receipt.stripes:type_name -> reprise.history.v1.Frame
-	7,  // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
-	8,  // 4: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
-	9,  // 5: reprise.history.v1.Origin.cuts:type_name -> reprise.history.v1.Position
-	3,  // 6: reprise.history.v1.Origin.before:type_name -> reprise.history.v1.Origin
-	10, // 7: reprise.history.v1.Origin.lost:type_name -> reprise.history.v1.Hole
-	5,  // 8: reprise.history.v1.TableCopy.runs:type_name -> reprise.history.v1.TableRun
-	3,  // 9: reprise.history.v1.KeptOrigin.origin:type_name -> reprise.history.v1.Origin
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 3: reprise.history.v1.Frame.section:type_name -> reprise.history.v1.Section
+	10, // 4: reprise.history.v1.Tail.start:type_name -> reprise.history.v1.Position
+	11, // 5: reprise.history.v1.Origin.topology:type_name -> reprise.journal.v1.Topology
+	10, // 6: reprise.history.v1.Origin.cuts:type_name -> reprise.history.v1.Position
+	5,  // 7: reprise.history.v1.Origin.before:type_name -> reprise.history.v1.Origin
+	12, // 8: reprise.history.v1.Origin.lost:type_name -> reprise.history.v1.Hole
+	7,  // 9: reprise.history.v1.TableCopy.runs:type_name -> reprise.history.v1.TableRun
+	5,  // 10: reprise.history.v1.KeptOrigin.origin:type_name -> reprise.history.v1.Origin
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_archive_proto_init() }
@@ -779,7 +896,7 @@ func file_reprise_history_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_archive_proto_rawDesc), len(file_reprise_history_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

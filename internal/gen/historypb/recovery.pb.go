@@ -382,7 +382,9 @@ type RecoveryPlan struct {
 	// The lineage of the logs that were compared. Those of any other are set aside.
 	Parent string `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The nodes that took part in making it.
-	Parties       []uint32 `protobuf:"varint,10,rep,packed,name=parties,proto3" json:"parties,omitempty"`
+	Parties []uint32 `protobuf:"varint,10,rep,packed,name=parties,proto3" json:"parties,omitempty"`
+	// Set if logs that are made anew go on past the origin's epoch. It has each archived lane, from the control lane.
+	Overhangs     []*Overhang `protobuf:"bytes,125,rep,name=overhangs,proto3" json:"overhangs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +475,77 @@ func (x *RecoveryPlan) GetParties() []uint32 {
 	return nil
 }
 
+func (x *RecoveryPlan) GetOverhangs() []*Overhang {
+	if x != nil {
+		return x.Overhangs
+	}
+	return nil
+}
+
+// What a lane keeps of the entries that were archived while a stalled lane held the hashes back.
+type Overhang struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry that is kept, with its epoch and that epoch's time.
+	Last *Position `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	// The last entry of the tail that follows the lane's segments, if one does.
+	Tail *EntryId `protobuf:"bytes,2,opt,name=tail,proto3" json:"tail,omitempty"`
+	// The entries that follow those. The archive lacks them, and they have been shown to give the same history.
+	Remade        [][]byte `protobuf:"bytes,3,rep,name=remade,proto3" json:"remade,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overhang) Reset() {
+	*x = Overhang{}
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overhang) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overhang) ProtoMessage() {}
+
+func (x *Overhang) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overhang.ProtoReflect.Descriptor instead.
+func (*Overhang) Descriptor() ([]byte, []int) {
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Overhang) GetLast() *Position {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Overhang) GetTail() *EntryId {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+func (x *Overhang) GetRemade() [][]byte {
+	if x != nil {
+		return x.Remade
+	}
+	return nil
+}
+
 type LanePlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the best log that was seen, and the last entry of it that is kept.
@@ -487,7 +560,7 @@ type LanePlan struct {
 
 func (x *LanePlan) Reset() {
 	*x = LanePlan{}
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[5]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +572,7 @@ func (x *LanePlan) String() string {
 func (*LanePlan) ProtoMessage() {}
 
 func (x *LanePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[5]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +585,7 @@ func (x *LanePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LanePlan.ProtoReflect.Descriptor instead.
 func (*LanePlan) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LanePlan) GetBest() *EntryId {
@@ -566,7 +639,7 @@ type ReachRequest struct {
 
 func (x *ReachRequest) Reset() {
 	*x = ReachRequest{}
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[6]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +651,7 @@ func (x *ReachRequest) String() string {
 func (*ReachRequest) ProtoMessage() {}
 
 func (x *ReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[6]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +664,7 @@ func (x *ReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachRequest.ProtoReflect.Descriptor instead.
 func (*ReachRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReachRequest) GetRun() uint64 {
@@ -683,7 +756,7 @@ type ReachResponse struct {
 
 func (x *ReachResponse) Reset() {
 	*x = ReachResponse{}
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[7]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +768,7 @@ func (x *ReachResponse) String() string {
 func (*ReachResponse) ProtoMessage() {}
 
 func (x *ReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[7]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +781,7 @@ func (x *ReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachResponse.ProtoReflect.Descriptor instead.
 func (*ReachResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReachResponse) GetLast() *EntryId {
@@ -808,7 +881,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[8]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +893,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[8]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +906,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExamineRequest) GetRun() uint64 {
@@ -878,7 +951,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[9]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +963,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_history_v1_recovery_proto_msgTypes[9]
+	mi := &file_reprise_history_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +976,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{9}
+	return file_reprise_history_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExamineResponse) GetStranded() bool {
@@ -963,7 +1036,7 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\achained\x18\x02 \x01(\x04R\achained\x12\x14\n" +
 	"\x05leads\x18\x03 \x01(\bR\x05leads\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x128\n" +
-	"\breleased\x18\x05 \x01(\v2\x1c.reprise.history.v1.PositionR\breleased\"\xbf\x02\n" +
+	"\breleased\x18\x05 \x01(\v2\x1c.reprise.history.v1.PositionR\breleased\"\xfb\x02\n" +
 	"\fRecoveryPlan\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x128\n" +
 	"\btopology\x18\x02 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x122\n" +
@@ -973,7 +1046,12 @@ const file_reprise_history_v1_recovery_proto_rawDesc = "" +
 	"\ffrom_archive\x18\b \x01(\bR\vfromArchive\x12\x16\n" +
 	"\x06parent\x18\t \x01(\tR\x06parent\x12\x18\n" +
 	"\aparties\x18\n" +
-	" \x03(\rR\apartiesJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9f\x01\n" +
+	" \x03(\rR\aparties\x12:\n" +
+	"\toverhangs\x18} \x03(\v2\x1c.reprise.history.v1.OverhangR\toverhangsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x85\x01\n" +
+	"\bOverhang\x120\n" +
+	"\x04last\x18\x01 \x01(\v2\x1c.reprise.history.v1.PositionR\x04last\x12/\n" +
+	"\x04tail\x18\x02 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04tail\x12\x16\n" +
+	"\x06remade\x18\x03 \x03(\fR\x06remade\"\x9f\x01\n" +
 	"\bLanePlan\x12/\n" +
 	"\x04best\x18\x01 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04best\x12/\n" +
 	"\x04kept\x18\x02 \x01(\v2\x1b.reprise.history.v1.EntryIdR\x04kept\x12\x16\n" +
@@ -1031,54 +1109,58 @@ func file_reprise_history_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_reprise_history_v1_recovery_proto_rawDescData
 }
 
-var file_reprise_history_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_history_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_reprise_history_v1_recovery_proto_goTypes = []any{
 	(*StandRequest)(nil),          // 0: reprise.history.v1.StandRequest
 	(*StandResponse)(nil),         // 1: reprise.history.v1.StandResponse
 	(*EntryId)(nil),               // 2: reprise.history.v1.EntryId
 	(*LaneStanding)(nil),          // 3: reprise.history.v1.LaneStanding
 	(*RecoveryPlan)(nil),          // 4: reprise.history.v1.RecoveryPlan
-	(*LanePlan)(nil),              // 5: reprise.history.v1.LanePlan
-	(*ReachRequest)(nil),          // 6: reprise.history.v1.ReachRequest
-	(*ReachResponse)(nil),         // 7: reprise.history.v1.ReachResponse
-	(*ExamineRequest)(nil),        // 8: reprise.history.v1.ExamineRequest
-	(*ExamineResponse)(nil),       // 9: reprise.history.v1.ExamineResponse
-	nil,                           // 10: reprise.history.v1.StandResponse.LanesEntry
-	(*journalpb.Topology)(nil),    // 11: reprise.journal.v1.Topology
-	(*journalpb.ClusterName)(nil), // 12: reprise.journal.v1.ClusterName
-	(*Origin)(nil),                // 13: reprise.history.v1.Origin
-	(*Position)(nil),              // 14: reprise.history.v1.Position
-	(*journalpb.Divergence)(nil),  // 15: reprise.journal.v1.Divergence
+	(*Overhang)(nil),              // 5: reprise.history.v1.Overhang
+	(*LanePlan)(nil),              // 6: reprise.history.v1.LanePlan
+	(*ReachRequest)(nil),          // 7: reprise.history.v1.ReachRequest
+	(*ReachResponse)(nil),         // 8: reprise.history.v1.ReachResponse
+	(*ExamineRequest)(nil),        // 9: reprise.history.v1.ExamineRequest
+	(*ExamineResponse)(nil),       // 10: reprise.history.v1.ExamineResponse
+	nil,                           // 11: reprise.history.v1.StandResponse.LanesEntry
+	(*journalpb.Topology)(nil),    // 12: reprise.journal.v1.Topology
+	(*journalpb.ClusterName)(nil), // 13: reprise.journal.v1.ClusterName
+	(*Origin)(nil),                // 14: reprise.history.v1.Origin
+	(*Position)(nil),              // 15: reprise.history.v1.Position
+	(*journalpb.Divergence)(nil),  // 16: reprise.journal.v1.Divergence
 }
 var file_reprise_history_v1_recovery_proto_depIdxs = []int32{
-	11, // 0: reprise.history.v1.StandResponse.topology:type_name -> reprise.journal.v1.Topology
-	10, // 1: reprise.history.v1.StandResponse.lanes:type_name -> reprise.history.v1.StandResponse.LanesEntry
+	12, // 0: reprise.history.v1.StandResponse.topology:type_name -> reprise.journal.v1.Topology
+	11, // 1: reprise.history.v1.StandResponse.lanes:type_name -> reprise.history.v1.StandResponse.LanesEntry
 	4,  // 2: reprise.history.v1.StandResponse.plan:type_name -> reprise.history.v1.RecoveryPlan
-	12, // 3: reprise.history.v1.StandResponse.name:type_name -> reprise.journal.v1.ClusterName
-	13, // 4: reprise.history.v1.StandResponse.origin:type_name -> reprise.history.v1.Origin
+	13, // 3: reprise.history.v1.StandResponse.name:type_name -> reprise.journal.v1.ClusterName
+	14, // 4: reprise.history.v1.StandResponse.origin:type_name -> reprise.history.v1.Origin
 	4,  // 5: reprise.history.v1.StandResponse.last_plan:type_name -> reprise.history.v1.RecoveryPlan
 	2,  // 6: reprise.history.v1.LaneStanding.last:type_name -> reprise.history.v1.EntryId
-	14, // 7: reprise.history.v1.LaneStanding.released:type_name -> reprise.history.v1.Position
-	11, // 8: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
-	5,  // 9: reprise.history.v1.RecoveryPlan.lanes:type_name -> reprise.history.v1.LanePlan
-	13, // 10: reprise.history.v1.RecoveryPlan.origin:type_name -> reprise.history.v1.Origin
-	2,  // 11: reprise.history.v1.LanePlan.best:type_name -> reprise.history.v1.EntryId
-	2,  // 12: reprise.history.v1.LanePlan.kept:type_name -> reprise.history.v1.EntryId
-	2,  // 13: reprise.history.v1.ReachResponse.last:type_name -> reprise.history.v1.EntryId
-	15, // 14: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
-	11, // 15: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
-	3,  // 16: reprise.history.v1.StandResponse.LanesEntry.value:type_name -> reprise.history.v1.LaneStanding
-	0,  // 17: reprise.history.v1.RecoveryService.Stand:input_type -> reprise.history.v1.StandRequest
-	6,  // 18: reprise.history.v1.RecoveryService.Reach:input_type -> reprise.history.v1.ReachRequest
-	8,  // 19: reprise.history.v1.RecoveryService.Examine:input_type -> reprise.history.v1.ExamineRequest
-	1,  // 20: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
-	7,  // 21: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
-	9,  // 22: reprise.history.v1.RecoveryService.Examine:output_type -> reprise.history.v1.ExamineResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 7: reprise.history.v1.LaneStanding.released:type_name -> reprise.history.v1.Position
+	12, // 8: reprise.history.v1.RecoveryPlan.topology:type_name -> reprise.journal.v1.Topology
+	6,  // 9: reprise.history.v1.RecoveryPlan.lanes:type_name -> reprise.history.v1.LanePlan
+	14, // 10: reprise.history.v1.RecoveryPlan.origin:type_name -> reprise.history.v1.Origin
+	5,  // 11: reprise.history.v1.RecoveryPlan.overhangs:type_name -> reprise.history.v1.Overhang
+	15, // 12: reprise.history.v1.Overhang.last:type_name -> reprise.history.v1.Position
+	2,  // 13: reprise.history.v1.Overhang.tail:type_name -> reprise.history.v1.EntryId
+	2,  // 14: reprise.history.v1.LanePlan.best:type_name -> reprise.history.v1.EntryId
+	2,  // 15: reprise.history.v1.LanePlan.kept:type_name -> reprise.history.v1.EntryId
+	2,  // 16: reprise.history.v1.ReachResponse.last:type_name -> reprise.history.v1.EntryId
+	16, // 17: reprise.history.v1.ReachResponse.unbalanced:type_name -> reprise.journal.v1.Divergence
+	12, // 18: reprise.history.v1.ReachResponse.topology:type_name -> reprise.journal.v1.Topology
+	3,  // 19: reprise.history.v1.StandResponse.LanesEntry.value:type_name -> reprise.history.v1.LaneStanding
+	0,  // 20: reprise.history.v1.RecoveryService.Stand:input_type -> reprise.history.v1.StandRequest
+	7,  // 21: reprise.history.v1.RecoveryService.Reach:input_type -> reprise.history.v1.ReachRequest
+	9,  // 22: reprise.history.v1.RecoveryService.Examine:input_type -> reprise.history.v1.ExamineRequest
+	1,  // 23: reprise.history.v1.RecoveryService.Stand:output_type -> reprise.history.v1.StandResponse
+	8,  // 24: reprise.history.v1.RecoveryService.Reach:output_type -> reprise.history.v1.ReachResponse
+	10, // 25: reprise.history.v1.RecoveryService.Examine:output_type -> reprise.history.v1.ExamineResponse
+	23, // [23:26] is the sub-list for method output_type
+	20, // [20:23] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_reprise_history_v1_recovery_proto_init() }
@@ -1094,7 +1176,7 @@ func file_reprise_history_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_history_v1_recovery_proto_rawDesc), len(file_reprise_history_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,6 +49,8 @@ type Archiver struct {
 	// Snapshot returns what stands in the log for the entries that it has let go.
 	Snapshot  func(model.LaneID) wal.Snapshot
 	KeepLocal time.Duration
+	// Log, if set, is where the tail of a stalled lane is read.
+	Log Log
 	// Cluster, if set, must own the archive.
 	Cluster Cluster
 	// FirstToken, if set, is the hash of the first operator's token.
@@ -77,6 +79,7 @@ type Archiver struct {
 	spared  map[packs.ID]bool
 	rolling rolling
 	ripe    ripening
+	still   standstill
 	// stoodIn says that no replica before this one kept up when they were last asked.
 	stoodIn bool
 	// expired counts the segments that are known to have been deleted on purpose.
@@ -190,6 +193,8 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 			a.archived++
 			err = a.nameOwn(ctx)
 		}
+	} else {
+		err = a.archiveTail(ctx)
 	}
 	a.caughtUp.Store(err == nil && (a.CaughtUp() || a.archived >= lane.Closed()))
 	confirmed := busy && err == nil
@@ -264,8 +269,12 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	if err != nil {
 		return err
 	}
-	// Until its epochs are verified, a divergence could still make carried bytes into recorded inputs.
-	head, err := a.Await(ctx, model.Epoch(segment.End.Epoch))
+	inForce, err := a.Index.RulesOf(ctx, segment)
+	// Until its epochs are verified, a divergence could still make carried bytes into recorded inputs. Later rules drop none.
+	var head history.Head
+	if err == nil && !inForce.ArchivesUnverified() {
+		head, err = a.Await(ctx, model.Epoch(segment.End.Epoch))
+	}
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -23,8 +24,10 @@ type Cut struct {
 	Topology *journalpb.Topology
 	// Ends holds each lane's last archived entry.
 	Ends []uint64
-	// Lag is set if some lane ends so long before another that the rest of it must be missing.
+	// Lag is set if some lane ends so long before the hashes, or the control lane so long before another, that the rest of it must be missing.
 	Lag error
+	// Overhangs says that the control lane goes on for long after Epoch, as it does while another is stalled.
+	Overhangs bool
 }
 
 // CutAt returns the cut of the archive as it was when it had so many segments of each lane.
@@ -46,7 +49,7 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		if ends = append(ends, at); lane > 0 && cut.Lag == nil {
 			control := ends[model.ControlLane]
 			if reached := max(at.GetEpoch(), config.AfterEpoch); reached < control.GetEpoch() {
-				cut.Lag = a.lag(ctx, extent, model.LaneID(lane), reached, model.ControlLane, control)
+				cut.Lag = a.lag(ctx, extent, model.LaneID(lane), reached, model.ControlLane, a.hashedEnd(ctx, extent, control))
 			} else {
 				cut.Lag = a.lag(ctx, extent, model.ControlLane, control.GetEpoch(), model.LaneID(lane), at)
 			}
@@ -69,8 +72,22 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 	if cut.Epoch == 0 {
 		return Cut{}, fmt.Errorf("archive %s %w yet", a.location, ErrEmpty)
 	}
+	next, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, uint64(cut.Epoch+1))
+	cut.Overhangs = err == nil && rules.Of(next).ArchivesUnverified() && time.Duration(ends[model.ControlLane].GetTime()-int64(next.Time)) > leastOverhang
 	return cut, nil
 }
+
+// hashedEnd returns the time of the last epoch that the control lane has hashed. Every lane has got that far, even one that then stalled.
+func (a *Archive) hashedEnd(ctx context.Context, extent []uint64, control *historypb.Position) *historypb.Position {
+	seal, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, max(control.GetChainedEpoch(), 1))
+	if err != nil {
+		return control
+	}
+	return &historypb.Position{Time: int64(seal.Time)}
+}
+
+// leastOverhang is more than the hashes of a sound cluster are behind. With a segment's age, it bounds what a restore gives up.
+const leastOverhang = 4 * time.Second
 
 // mostLag is more than a segment's age and its replicas' turns to archive it.
 const mostLag = 3 * time.Minute

@@ -166,6 +166,24 @@ func (a *Archive) ReadEntries(ctx context.Context, lane model.LaneID, segment, l
 	return nil, fmt.Errorf("entry %d of lane %d is %w", lo, lane, ErrMissing)
 }
 
+// EachEntry visits the entries of a lane's first count segments. It is for a lane that has no index.
+func (a *Archive) EachEntry(ctx context.Context, lane model.LaneID, count uint64, visit func(index uint64, entry []byte) error) error {
+	for number := range count {
+		segment, err := a.Summary(ctx, lane, number)
+		for next := segment.GetStart().GetIndex() + 1; err == nil && next <= segment.End.Index; {
+			var entries [][]byte
+			entries, err = a.ReadEntries(ctx, lane, number, next, segment.End.Index+1)
+			for ; err == nil && len(entries) > 0; next, entries = next+1, entries[1:] {
+				err = visit(next, entries[0])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *Archive) readCompressed(ctx context.Context, key string, section *historypb.Section) ([]byte, error) {
 	compressed, err := a.readSection(ctx, key, section)
 	if err != nil {

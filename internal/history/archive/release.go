@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
@@ -50,6 +51,10 @@ func (a *Archiver) compact(ctx context.Context) error {
 		// What has expired goes at once, with the segment whose state the log can begin from.
 		overdue := a.released < a.expired && number == a.expired
 		if segment.End.Time > horizon && !overdue || segment.End.Index >= needed {
+			break
+		}
+		// The log is kept while a stalled lane holds the hashes back, and new segments must not wait for them.
+		if segment.End.Epoch > uint64(lane.Seal().Chained) && rules.Of(lane.Seal()).ArchivesUnverified() {
 			break
 		}
 		if !overdue {

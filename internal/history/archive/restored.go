@@ -96,11 +96,25 @@ func grows(ctx context.Context, location, lineage string) bool {
 		return false
 	}
 	for end := time.Now().Add(growsWithin); ctx.Err() == nil && time.Now().Before(end); history.Sleep(ctx, time.Second) {
-		if now, err := latestIn(ctx, location, first); err == nil && now.Epoch > first.Epoch {
+		if now, err := latestIn(ctx, location, first); err == nil && isLater(now, first) {
 			return true
 		}
 	}
 	return false
+}
+
+// isLater reports whether a lineage holds more at one origin than at another. While a lane is stalled, it grows without gaining a verified epoch.
+func isLater(now, then *historypb.Origin) bool {
+	return now.Epoch > then.Epoch || now.Epoch == then.Epoch && now.Extent[model.ControlLane] > then.Extent[model.ControlLane]
+}
+
+// reach returns the time at which a restore from an origin ends, or a little more.
+func (a *Archive) reach(ctx context.Context, at *historypb.Origin) (model.Time, error) {
+	if cut, err := a.CutAt(ctx, at.Extent); err != nil || !cut.Overhangs {
+		return a.timeOf(ctx, at.Epoch)
+	}
+	last, err := a.Summary(ctx, model.ControlLane, at.Extent[model.ControlLane]-1)
+	return model.Time(last.GetEnd().GetTime()), err
 }
 
 // checkSource returns an ErrUsed unless a restore that began now would have an origin's history, and at most so much more.
@@ -121,13 +135,13 @@ func (a *Archive) checkSource(ctx context.Context, origin *historypb.Origin, fro
 	if old.location != origin.Archive || now.Lineage != origin.Lineage {
 		return fmt.Errorf("archive %s %w, from the lineage %s of %s", a.location, ErrUsed, origin.Lineage, origin.Archive)
 	}
-	if now.Epoch <= origin.Epoch {
+	if !isLater(now, origin) {
 		return nil
 	}
-	began, err := old.timeOf(ctx, origin.Epoch)
-	ends, unread := old.timeOf(ctx, now.Epoch)
+	began, err := old.reach(ctx, origin)
+	ends, unread := old.reach(ctx, now)
 	if err = cmp.Or(err, unread); err == nil && time.Duration(ends-began) > mostGrowth {
-		err = fmt.Errorf("archive %s %w, which ends at epoch %d, and %s has since gone on to epoch %d", a.location, ErrUsed, origin.Epoch, origin.Archive, now.Epoch)
+		err = fmt.Errorf("archive %s %w, which ends at epoch %d, and %s has since gone on by %s", a.location, ErrUsed, origin.Epoch, origin.Archive, time.Duration(ends-began).Round(time.Millisecond))
 	}
 	return err
 }

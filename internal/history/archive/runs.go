@@ -59,11 +59,17 @@ func (a *Archive) vouchedThrough(ctx context.Context, extent []uint64, end model
 			return end, err
 		}
 	}
+	other, err := a.FirstOtherHash(ctx, at, shared.Chained, end, lanes)
+	return cmp.Or(other, end+1) - 1, err
+}
+
+// FirstOtherHash returns the first epoch after one, and up to end, whose saved hash does not follow from each lane's digests, or 0.
+func (a *Archive) FirstOtherHash(ctx context.Context, at *historypb.Origin, after, end model.Epoch, lanes []map[model.Epoch][]model.CellDigest) (_ model.Epoch, err error) {
 	var hash model.Hash
-	if shared.Chained > 0 {
-		hash, err = a.HashOf(ctx, at, shared.Chained)
+	if after > 0 {
+		hash, err = a.HashOf(ctx, at, after)
 	}
-	for epoch := shared.Chained + 1; epoch <= end && err == nil; epoch++ {
+	for epoch := after + 1; epoch <= end && err == nil; epoch++ {
 		seal, _, unsealed := a.SealOf(ctx, at, model.ControlLane, uint64(epoch))
 		saved, unhashed := a.HashOf(ctx, at, epoch)
 		var sums []model.Hash
@@ -71,10 +77,10 @@ func (a *Archive) vouchedThrough(ctx context.Context, extent []uint64, end model
 			sums = append(sums, model.LaneDigest(lane[epoch]))
 		}
 		if hash, err = model.EpochHash(hash, epoch, sums), cmp.Or(unsealed, unhashed); err == nil && hash != saved {
-			return epoch - 1, nil
+			return epoch, nil
 		}
 	}
-	return end, err
+	return 0, err
 }
 
 // digests returns at least those of some epochs, from a lane's first count segments.

@@ -113,7 +113,11 @@ func layOut(ctx context.Context, object io.Writer, receipt *historypb.Receipt, i
 	sum := sha256.New()
 	w := &objectWriter{out: io.MultiWriter(object, sum), receipt: receipt, encoder: encoder}
 	w.section(indexFile)
-	if lane.Lane != model.ControlLane && byCell(lane, books) {
+	inForce, err := lane.RulesOf(ctx, segment)
+	if err != nil {
+		return err
+	}
+	if lane.Lane != model.ControlLane && (byCell(lane, books) || inForce.ArchivesUnverified()) {
 		w.stripe = &stripe{streams: map[uint64]*stream{}}
 	}
 	var stripped []byte

@@ -58,7 +58,7 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 	}
 	// Half of an even number are enough, as each majority has one of them.
 	if 2*answers < len(holders) {
-		return nil, fmt.Errorf("only %d of lane %d's %d replicas say which files they were given", answers, segment.Lane, len(holders))
+		return nil, fmt.Errorf("only %d of lane %d's %d replicas %w", answers, segment.Lane, len(holders), archive.ErrFewHolders)
 	}
 	return slices.Sorted(maps.Keys(done)), nil
 }

@@ -24,6 +24,8 @@ const (
 	// needs that epoch in every lane, so the signs are those that all see: an epoch too short for an idle cluster, or a leap of the chain.
 	stirredAge, shortEpoch = model.Time(5 * time.Second), model.Time(375 * time.Millisecond)
 	leapEpochs             = 4
+	// While a lane is stalled the chain stands still, and in the end every epoch is long. So a chain that is stalledEpochs behind is a sign too.
+	stalledEpochs = 32
 	// maxListedCheckpoints keeps a summary within its row. A segment ends at each
 	// checkpoint, so it seldom completes more than one.
 	maxListedCheckpoints = 8
@@ -113,6 +115,12 @@ func (b *builder) endsBefore(entry []byte) bool {
 	return err == nil && (resumes || b.bytes >= segmentBytes || seal.Time >= b.endsAt)
 }
 
+func isStirred(previous, seal model.Seal) bool {
+	inForce := rules.Of(seal)
+	return inForce.ArchivesSoon() && (seal.Time-previous.Time < shortEpoch || seal.Chained > previous.Chained+leapEpochs) ||
+		inForce.ArchivesUnverified() && seal.Epoch > seal.Chained+stalledEpochs
+}
+
 func isSeal(in *model.Input) bool { return in.Kind == model.KindSeal || in.Kind == model.KindMarker }
 
 // add indexes the next entry.
@@ -164,7 +172,7 @@ func (b *builder) addBookkeeping(in *model.Input, packed []byte) error {
 		if len(t.Seals) == 0 {
 			b.endsAt = seal.Time + segmentAge
 		}
-		if rules.Of(seal).ArchivesSoon() && (seal.Time-previous.Time < shortEpoch || seal.Chained > previous.Chained+leapEpochs) {
+		if isStirred(previous, seal) {
 			b.endsAt = min(b.endsAt, seal.Time+stirredAge)
 		}
 		t.Seals, t.SealEntries = append(t.Seals, slices.Clone(packed)), append(t.SealEntries, b.books.Index)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 )
@@ -20,6 +21,30 @@ func (l *Lane) status() (*historypb.Status, <-chan struct{}) {
 	defer l.mu.RUnlock()
 	books := l.open.books
 	return &historypb.Status{Position: l.open.position(), Divergences: books.Divergences, Topology: books.Topology}, l.changed
+}
+
+// Seal returns the lane's latest seal or marker.
+func (l *Lane) Seal() model.Seal {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.open.books.Seal
+}
+
+// RulesOf returns the rules with which a closed segment begins.
+func (l *Lane) RulesOf(ctx context.Context, closed *historypb.Summary) (rules.Set, error) {
+	timeline, err := segment{Summary: closed, lane: l}.timeline(ctx)
+	if err != nil {
+		return rules.Set{}, err
+	}
+	var in model.Input
+	if _, err := in.Read(timeline.Seals[0]); err != nil {
+		return rules.Set{}, err
+	}
+	seal, err := in.Seal()
+	if err != nil {
+		return rules.Set{}, err
+	}
+	return rules.Of(seal), nil
 }
 
 // Await returns the status once reach is at least want, or history.ErrBehind if

@@ -69,6 +69,8 @@ type Config struct {
 	// Term and Snapshot are the log's. They are needed only if it may let entries go.
 	Term     func(lane model.LaneID, index uint64) (uint64, error)
 	Snapshot func(model.LaneID) wal.Snapshot
+	// Entries, if set, lets the archive have the last entries of a stalled lane.
+	Entries archive.Log
 	// Room, if set, lets the keeper free a full disk.
 	Room Room
 	Log  *slog.Logger
@@ -301,7 +303,7 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 		r.archiver = &archive.Archiver{
 			OnOtherRun: func() { k.otherRun.Store(true) },
 			Archive:    k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
-			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, SecureFiles: k.config.SecureFiles, Snapshot: k.config.Snapshot,
+			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, SecureFiles: k.config.SecureFiles, Snapshot: k.config.Snapshot, Log: k.config.Entries,
 			Peer: func(ctx context.Context, node model.NodeID) (uint64, error) {
 				status, err := k.source.StatusOn(ctx, node, id)
 				return status.GetArchived(), err

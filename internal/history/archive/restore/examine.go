@@ -50,7 +50,7 @@ func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.
 	}
 	answer, sent := new(historypb.ExamineResponse), sentMarks{}
 	for number, cells := range senders {
-		run := rerun{l, packs.Files{FS: files, Lane: l.lane}, number, cells, request.Last, sent}
+		run := rerun{l, packs.Files{FS: files, Lane: l.lane}, number, func(id model.CellID) bool { return cells[id] }, request.Last, sent}
 		err := run.from(ctx, books.Checkpoints[number])
 		if err != nil && books.Lasting[number] != books.Checkpoints[number] {
 			err = run.from(ctx, books.Lasting[number])
@@ -125,9 +125,9 @@ type rerun struct {
 	log   laneLog
 	packs packs.Files
 	shard int
-	cells map[model.CellID]bool
+	runs  func(model.CellID) bool
 	last  uint64
-	sent  sentMarks
+	sink  shard.Sink
 }
 
 // from starts at a checkpoint, or with nil, at the start of the lane.
@@ -151,7 +151,7 @@ func (r rerun) from(ctx context.Context, ref *journalpb.CheckpointRef) error {
 				}
 			case in.Kind == model.KindPiece:
 				undecided = in.Cell != 0
-			case r.cells[in.Cell]:
+			case r.runs(in.Cell):
 				err = set.Push(in)
 			case in.Cell.Shard() == r.shard:
 				set.Overhear(in)
@@ -180,11 +180,11 @@ func (r rerun) load(ref *journalpb.CheckpointRef) (*shard.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := history.KeepCells(all, func(id model.CellID) bool { return r.cells[id] })
+	state, err := history.KeepCells(all, r.runs)
 	if err != nil {
 		return nil, err
 	}
-	return shard.Load(state, new(cell.Programs), r.sent)
+	return shard.Load(state, new(cell.Programs), r.sink)
 }
 
 // open returns a checkpoint from its packs, or from the log if it has none.

@@ -14,12 +14,15 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const batchBytes = 8 << 20
 
 // lanePlan says which of a lane's old entries go into its new log.
 type lanePlan struct {
+	id model.LaneID
+	// index is nil for a lane that has no verified epoch.
 	index *index.Lane
 	// The first inherited segments, which end with the entry base, stay in the old archive.
 	inherited, base uint64
@@ -32,7 +35,7 @@ type lanePlan struct {
 
 func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan, error) {
 	cut, err := lane.EntryOf(ctx, end+1)
-	plan := lanePlan{index: lane, cut: cut}
+	plan := lanePlan{id: lane.Lane, index: lane, cut: cut}
 	if err != nil {
 		return plan, err
 	}
@@ -55,26 +58,64 @@ func planLane(ctx context.Context, lane *index.Lane, end model.Epoch) (lanePlan,
 	return plan, err
 }
 
+// laneWriter makes a lane's new log.
+type laneWriter struct {
+	log   *wal.Log
+	batch *wal.Write
+	size  int
+	// last is the latest entry that was added.
+	last, term uint64
+}
+
+func (w *laneWriter) add(entry []byte) error {
+	w.last++
+	w.batch.Entries = append(w.batch.Entries, wal.Entry{Index: w.last, Term: w.term, Data: entry})
+	if w.size += len(entry); w.size < batchBytes {
+		return nil
+	}
+	return w.flush()
+}
+
+func (w *laneWriter) flush() error {
+	full := w.batch
+	w.batch, w.size = &wal.Write{Lane: full.Lane}, 0
+	return w.log.Seed(full)
+}
+
+// beginLane gives the node a lane's checkpoints, and begins its log with the state after the inherited segments.
+func (s *source) beginLane(ctx context.Context, log *wal.Log, files disk.FS, plan lanePlan, term uint64, voters []uint32) (*laneWriter, error) {
+	w := &laneWriter{log: log, batch: &wal.Write{Lane: plan.id}, last: plan.base, term: term}
+	err := plan.writePacks(ctx, files)
+	if err == nil && plan.inherited > 0 {
+		w.batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: term, Members: &journalpb.Members{Voters: slices.Sorted(slices.Values(voters))}}
+		w.batch.Snapshot.Data, err = s.Archive().State(ctx, plan.id, plan.inherited-1)
+	}
+	return w, err
+}
+
 func (r *rebuilder) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) error {
-	id := plan.index.Lane
-	if err := r.writePacks(ctx, plan); err != nil {
+	w, err := r.beginLane(ctx, log, r.files, plan, r.plan.Term, r.plan.Topology.Lanes[plan.id].Founders)
+	if overhangs := r.plan.Overhangs; err == nil && int(plan.id) < len(overhangs) {
+		err = r.copyLane(ctx, w, plan, overhangs[plan.id])
+	} else if err == nil && plan.index != nil {
+		err = r.cutLane(ctx, w, plan)
+	}
+	if err == nil && plan.id == model.ControlLane {
+		err = w.add(lossEntry(r.plan, uint32(model.ControlLane)))
+	} else if err == nil && w.last == 0 { // A lane that is younger than the history begins again.
+		err = w.add(nil)
+	}
+	if err != nil {
 		return err
 	}
-	batch, size, last := &wal.Write{Lane: id}, 0, plan.base
-	if plan.inherited > 0 {
-		state, err := r.Archive().State(ctx, id, plan.inherited-1)
-		if err != nil {
-			return err
-		}
-		voters := slices.Sorted(slices.Values(r.plan.Topology.Lanes[id].Founders))
-		batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: r.plan.Term, Members: &journalpb.Members{Voters: voters}, Data: state}
-	}
-	add := func(entry []byte) {
-		last++
-		batch.Entries, size = append(batch.Entries, wal.Entry{Index: last, Term: r.plan.Term, Data: entry}), size+len(entry)
-	}
-	carrier := r.carriers.For(id, model.Grid)
-	err := plan.index.EachEntryAhead(ctx, plan.base+1, plan.last+1, r.Archive().Width(), func(at uint64, old []byte) error {
+	w.batch.State = &wal.State{Term: r.plan.Term, Commit: w.last}
+	return w.flush()
+}
+
+// cutLane ends a lane with the last verified epoch.
+func (r *rebuilder) cutLane(ctx context.Context, w *laneWriter, plan lanePlan) error {
+	carrier := r.carriers.For(plan.id, model.Grid)
+	return plan.index.EachEntryAhead(ctx, plan.base+1, plan.last+1, r.Archive().Width(), func(at uint64, old []byte) error {
 		var entry []byte
 		for in := range model.Inputs(old) {
 			body, keep, err := in.Body, true, error(nil)
@@ -92,24 +133,11 @@ func (r *rebuilder) writeLane(ctx context.Context, log *wal.Log, plan lanePlan) 
 			}
 		}
 		// Up to the cut each entry keeps its index, by which checkpoints name it.
-		if at <= plan.cut || len(entry) > 0 {
-			add(entry)
-		}
-		if size < batchBytes {
+		if at > plan.cut && len(entry) == 0 {
 			return nil
 		}
-		full := batch
-		batch, size = &wal.Write{Lane: id}, 0
-		return log.Seed(full)
+		return w.add(entry)
 	})
-	if err != nil {
-		return err
-	}
-	if id == model.ControlLane {
-		add(lossEntry(r.plan, uint32(model.ControlLane)))
-	}
-	batch.State = &wal.State{Term: r.plan.Term, Commit: last}
-	return log.Seed(batch)
 }
 
 // isUnbacked reports whether an input names a later checkpoint than its shard starts from. The archive does not have its packs.
@@ -122,12 +150,12 @@ func (p lanePlan) isUnbacked(in *model.Input) bool {
 }
 
 // writePacks gives the node the checkpoints that copies start from.
-func (r *rebuilder) writePacks(ctx context.Context, plan lanePlan) error {
-	for _, ref := range plan.starts {
+func (p lanePlan) writePacks(ctx context.Context, files disk.FS) error {
+	for _, ref := range p.starts {
 		for _, pack := range ref.GetLayout().GetPacks() {
-			data, err := plan.index.Packs.Read(ctx, packs.Whole(pack))
+			data, err := p.index.Packs.Read(ctx, packs.Whole(pack))
 			if err == nil {
-				err = packs.Files{FS: r.files, Lane: plan.index.Lane}.Write(pack, data)
+				err = packs.Files{FS: files, Lane: p.id}.Write(pack, data)
 			}
 			if err != nil {
 				return err

@@ -258,6 +258,9 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	} else if err != nil {
 		return err
 	}
+	if plan.Overhangs, err = from.overhangs(ctx, true); err != nil {
+		return err
+	}
 	return from.plan(ctx, plan, s.topology)
 }
 

@@ -54,12 +54,24 @@ func openSource(ctx context.Context, location string, at *historypb.Origin, file
 	return from, nil
 }
 
-// plan has a lineage go on from the archive's end, with the nodes and lanes of a topology.
+// lane returns the plan of any lane.
+func (s *source) lane(id model.LaneID) lanePlan {
+	if int(id) < len(s.lanes) {
+		return s.lanes[id]
+	}
+	return lanePlan{id: id, starts: make([]*journalpb.CheckpointRef, id.Shards())}
+}
+
+// plan has a lineage go on from the archive's end, with the nodes and lanes of a topology. The plan has its overhangs already.
 func (s *source) plan(ctx context.Context, plan *historypb.RecoveryPlan, wanted *journalpb.Topology) error {
 	next, previous := successor(wanted), s.Topology
 	next.Version, next.Claims = max(next.Version, previous.Version+1), later(previous, wanted).Claims
+	sealed := uint64(s.End) + 1
+	if len(plan.Overhangs) > 0 {
+		sealed = plan.Overhangs[model.ControlLane].Last.Epoch
+	}
 	for lane, config := range next.Lanes {
-		if config.AfterEpoch = uint64(s.End) + 1; lane < len(previous.Lanes) {
+		if config.AfterEpoch = sealed; lane < len(previous.Lanes) {
 			config.AfterEpoch = min(config.AfterEpoch, previous.Lanes[lane].AfterEpoch)
 		}
 		config.Founders, config.Moved, config.Leaving, config.StillLeaving = config.Replicas, false, 0, nil
@@ -91,15 +103,9 @@ func (r *rebuilder) replicates(lane model.LaneID) bool {
 }
 
 func (r *rebuilder) writeLog(ctx context.Context, log *wal.Log) (err error) {
-	for _, lane := range r.lanes {
-		if err == nil && r.replicates(lane.index.Lane) {
-			err = r.writeLane(ctx, log, lane)
-		}
-	}
-	// A lane that is younger than the cut begins again.
-	for lane, config := range r.plan.Topology.Lanes {
-		if id, term := model.LaneID(lane), r.plan.Term; err == nil && config.AfterEpoch >= uint64(r.End) && r.replicates(id) {
-			err = log.Seed(&wal.Write{Lane: id, Entries: []wal.Entry{{Index: 1, Term: term}}, State: &wal.State{Term: term, Commit: 1}})
+	for lane := range model.LaneID(len(r.plan.Topology.Lanes)) {
+		if err == nil && r.replicates(lane) {
+			err = r.writeLane(ctx, log, r.lane(lane))
 		}
 	}
 	return err

@@ -15,11 +15,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
@@ -68,13 +70,15 @@ type Options struct {
 	Copy bool
 }
 
-// End says where a restored history ends. Later inputs of the old cluster are lost.
+// End says where a restored history is verified through. Later inputs of the old cluster are lost, but for the unverified.
 type End struct {
 	Epoch model.Epoch
 	Time  time.Time
 	Hash  model.Hash
 	// Losses is nil if the history is whole up to there.
 	Losses *Losses
+	// Unverified is nil unless a stalled lane held the hashes back, and the history goes on after them.
+	Unverified *Unverified
 }
 
 // Node restores one journal node.
@@ -171,7 +175,7 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 			return End{}, err
 		}
 	}
-	end.Losses = from.losses(ctx, gap, lacks)
+	end.Losses, end.Unverified = from.losses(ctx, gap, lacks), unverifiedIn(plan)
 	return end, stage(o.FS, plan, func(log *wal.Log) (bool, error) { return false, builder.writeLog(ctx, log) })
 }
 
@@ -243,11 +247,14 @@ func (o Options) open(ctx context.Context, seen *historypb.Origin) (*source, err
 }
 
 func (o Options) plan(ctx context.Context, from *source, begun *historypb.RecoveryPlan, endTime time.Time) (*historypb.RecoveryPlan, error) {
-	if len(o.Topology.GetLanes()) < len(from.Topology.Lanes) {
-		return nil, fmt.Errorf("the archived cluster has %d data lanes; configure the new one with at least as many", len(from.Topology.Lanes)-1)
-	}
 	plan := &historypb.RecoveryPlan{Term: 1, Lineage: archive.NewLineage(cmp.Or(o.Rand, rand.Reader)), Parent: o.Lineage, Parties: []uint32{uint32(o.Node)}}
-	err := from.plan(ctx, plan, o.Topology)
+	var err error
+	if plan.Overhangs = begun.GetOverhangs(); begun == nil {
+		if plan.Overhangs, err = from.overhangs(ctx, o.Partial); err != nil {
+			return nil, suggestPartial(err, o.Partial)
+		}
+	}
+	err = from.plan(ctx, plan, withLanes(o.Topology, len(from.Topology.Lanes)))
 	if err == nil && o.AuthoritySince.Before(endTime) && !from.Archive().IsOfAnother(ctx, o.Cluster) {
 		err = inheritRefusals(plan.Topology, from.Topology)
 		inheritZones(plan.Topology, from.Topology)
@@ -270,6 +277,17 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 		origin.FirstTokens = append(origin.FirstTokens, hash)
 	}
 	return plan, err
+}
+
+// withLanes gives a founding topology at least so many lanes, since a configuration does not count those that were added later.
+func withLanes(founding *journalpb.Topology, count int) *journalpb.Topology {
+	if len(founding.Lanes) >= count {
+		return founding
+	}
+	wider := lane.FirstTopology(founding.Nodes, count-1, len(founding.Lanes[model.ControlLane].Replicas), rules.InForce(founding), founding.Zones...)
+	grown := proto.CloneOf(founding)
+	grown.Lanes = append(grown.Lanes, wider.Lanes[len(grown.Lanes):]...)
+	return grown
 }
 
 // end says where the archive's history ends. Unless partial is set, no lane may lack its last segments.

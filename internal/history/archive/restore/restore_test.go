@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -107,13 +108,29 @@ func wantJob(t *testing.T, c *nodetest.Cluster, job *reprisev1.Job, logs []*repr
 	}
 }
 
+// wantEachHopOnce checks that a relay has gone on after an epoch, and has neither lost nor repeated a message.
+func wantEachHopOnce(t *testing.T, c *nodetest.Cluster, job *reprisev1.Job, through, after uint64) {
+	t.Helper()
+	var count int64
+	var last uint64
+	for _, b := range c.Logs(&reprisev1.LogsRequest{Job: job.Id, ThroughEpoch: through, Kinds: []string{"telemetry"}}) {
+		if n := b.Records[0].GetTelemetry().GetInts()[0]; n != count {
+			t.Fatalf("hop %d is numbered %d", count, n)
+		}
+		count, last = count+1, b.Epoch
+	}
+	if last <= after {
+		t.Fatalf("the running job's last hop is in epoch %d, and not after %d", last, after)
+	}
+}
+
 // restoreAll calls between after each node.
 func restoreAll(t *testing.T, c *nodetest.Cluster, from string, between func()) (end restore.End) {
 	t.Helper()
 	for _, id := range nodesOf(c, model.Journal) {
 		options := restore.Options{From: from, Archive: c.ArchiveLocation(), Setting: c.Archive, Topology: c.Topology(), Node: id, Dir: c.DataDir(id), Cluster: c.ID}
 		got, err := restore.Node(t.Context(), options)
-		if err != nil || (end.Epoch != 0 && got != end) {
+		if err != nil || (end.Epoch != 0 && !reflect.DeepEqual(got, end)) {
 			t.Fatalf("%s was restored through %+v, %v; others through %+v", id, got, err, end)
 		}
 		end = got
@@ -165,18 +182,7 @@ func TestHistoryOutlivesLogsCachesAndTheCluster(t *testing.T) {
 	}
 	wantJob(t, c, job, logs)
 
-	// The job that was running goes on, and neither loses nor repeats a message.
-	var count int64
-	var last uint64
-	for _, b := range c.Logs(&reprisev1.LogsRequest{Job: endless.Id, ThroughEpoch: next.EndEpoch, Kinds: []string{"telemetry"}}) {
-		if n := b.Records[0].GetTelemetry().GetInts()[0]; n != count {
-			t.Fatalf("hop %d is numbered %d", count, n)
-		}
-		count, last = count+1, b.Epoch
-	}
-	if last <= uint64(end.Epoch)+1 {
-		t.Fatalf("the running job's last hop is in epoch %d, and the cut is after %d", last, end.Epoch)
-	}
+	wantEachHopOnce(t, c, endless, next.EndEpoch, uint64(end.Epoch)+1)
 	awaitReleased(t, c, next.EndEpoch)
 	wantReplay(t, c.History())
 }
@@ -232,5 +238,24 @@ func TestAnEmptyOrMissingArchiveIsNamed(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), from) {
 			t.Errorf("got %v", err)
 		}
+	}
+}
+
+// The configuration of a cluster that has grown still has the lanes that it was founded with.
+func TestARestoreAddsTheLanesThatItsConfigurationLacks(t *testing.T) {
+	t.Parallel()
+	old := newCluster(t, local.Shape{Archive: "archive", Lanes: 3})
+	old.Start(old.Nodes()...)
+	endless := old.Submit(nodetest.Relay, ring("1000000"))
+	awaitArchived(t, old, old.Wait(old.Submit(nodetest.Relay, ring("10"))).EndEpoch)
+	old.Stop(old.Nodes()...)
+
+	c := newCluster(t, local.Shape{Archive: "archive", Journals: 4, Lanes: 1})
+	end := restoreAll(t, c, old.ArchiveLocation(), func() {})
+	for range 2 {
+		c.Start(c.Nodes()...)
+		wantEachHopOnce(t, c, endless, c.Wait(c.Submit(nodetest.Relay, ring("20"))).EndEpoch, uint64(end.Epoch)+1)
+		wantReplay(t, c.History())
+		c.Stop(c.Nodes()...)
 	}
 }

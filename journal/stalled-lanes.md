@@ -1,0 +1,55 @@
+# Backing up while a lane is stalled
+
+## Problem
+
+An epoch's hash needs every lane, and a segment was archived only once its epochs were hashed. So one data lane without a majority stopped the
+archiving of all. With an *empty* lane stalled for a minute, a restore lost 592 of a healthy lane's 742 acknowledged messages.
+
+Four things stood in the way, and removing only the first would have changed nothing:
+
+1. The archiver waited for hashes. That was for semantics 1, which dropped carried bytes. Later segments are whole.
+2. Once the chain is far behind, epochs are long, so no sign of activity ended a segment before its minute was up.
+3. A restore ended at the last epoch that was verified in every lane.
+4. The stalled lane's last segment never closes, and the others rest on it. Lane 0 has hashed and settled those epochs, and any lane may hold stamps of crossings that were sent in them.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Restore to the verified epoch, and offer the later inputs again | Not built. They would meet other states, so acknowledged replies and jobs' ids would change. |
+| Keep the healthy lanes whole, and call the orphaned stamps recorded inputs | Not built. The stalled lane's cells would run again, and send other crossings under numbers that are stamped already. Those would be dropped as duplicates. |
+| Strip all digests and hashes after the verified epoch, and let the new cluster make them again | This was the first plan. But the grid reads a seal's `chained`, so lowering that changes its decisions, and keeping it needs the hashes. |
+| Let a stalled lane close its segment | Segments' ends follow from the entries alone, which is how replicas check the archive. |
+| **Archive all there is, and fit the lanes as a recovery does** | It adds no replayed rule, and [the fitting](recovery.md#where-the-lanes-are-cut) exists. |
+
+## The rules
+
+All of this waits for semantics 6, since an earlier release would call such an archive partial, and ends segments elsewhere.
+
+- A segment is archived when it closes. A log still lets it go only once it is hashed.
+- A chain that is over 32 epochs behind ends a segment after 5 s.
+- A replica of a data lane that has stood still for 2 s archives the rest of its log as a **tail**, with the files that its reachable holders name.
+- If lane 0 is archived for over 4 s past the verified epoch, the restore's first node writes every lane out, and cuts only what rests on a lost entry. The plan has each lane's end, so that all nodes build the same logs. A recovery that goes back to the archive does the same. Every job is set back, as after any restore, so no command runs again.
+
+A tail includes entries that are not known to be committed. A follower learns of a commit one message late, and by then its crossings may be stamped elsewhere. But the lane may later go on with other entries. So
+every stamp of a crossing from a tail's epochs is checked by running its sender, and not only those of the last epoch.
+
+If every replica of the lane went down at once, there is no tail. The restore then **remakes** the lost epochs through the last settled one: markers and decisions from the grid, and digests from the cells, run with no input.
+They count only as far as they give the saved hashes, and their crossings balance. That covers a lane that is empty, idle, or driven by timers.
+
+A restore that is not beside a stall takes the old path. One path for all would lose a few epochs less, and would put every restore through the new code.
+
+## What is still lost
+
+If a stalled lane took an input in its last seconds that no running replica holds, the hashes and stamps after it rest on something that is gone. Lane 0 is cut there, and so every lane is. That needs all its replicas down at once, or only lagging ones left.
+A recovery from the nodes' disks has the same limit. The restore prints where each lane ends.
+
+A recovery returns to the archive only if some log lacks the archive's last *verified* epoch. A log from the middle of a stall is taken as it is.
+
+## Cost
+
+The first node needs room for all lanes from their checkpoints, and runs the senders of the last stamps from before the stall. The new cluster runs the whole stall again before it verifies anything, as later checkpoints are left out. We did not measure a stall of hours.
+
+## Tests
+
+`TestAStalledLaneCostsTheOthersNoInput` stalls a busy, an empty and a ticking lane on real nodes. It wants every acknowledged message back, a ring that loses and repeats no hop, a job with a window terminated, balanced crossings and a clean replay.

@@ -99,7 +99,7 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 			saved.Revision != 0 && job.Revision >= saved.Revision && job.CoverHash == grid.CoverHash(saved))
 		if stands || req.Revision != nil && *req.Revision != job.Revision {
 			if stands {
-				g.outbox.notify(job, req, controllers)
+				g.notify(ctx, job, req, controllers)
 			}
 			job, err = g.withArgs(ctx, job, err)
 			return &reprisev1.AmendJobResponse{Job: job, Stale: !stands}, err

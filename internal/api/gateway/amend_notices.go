@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
@@ -39,17 +41,34 @@ func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1), tried: m
 func submissionOf(job *reprisev1.Job) uint64 { return uint64(job.SubmittedAt.AsTime().UnixNano()) }
 
 // notify is given a job that has a change, and those who controlled it before.
-func (o *outbox) notify(job *reprisev1.Job, req *reprisev1.AmendJobRequest, controllers []string) {
-	demoted := among(req.ReadableBy, controllers)
+func (g *Gateway) notify(ctx context.Context, job *reprisev1.Job, req *reprisev1.AmendJobRequest, controllers []string) {
+	o, demoted := g.outbox, among(req.ReadableBy, controllers)
 	if o == nil || job.Revision == 0 || len(req.Unshare)+len(demoted) == 0 && req.Hold == nil {
 		return
 	}
 	change := &reprisev1.AmendJobRequest{Job: job.Id, Revision: new(job.Revision), Unshare: req.Unshare, ReadableBy: demoted, Hold: req.Hold}
+	notice := archive.Amendment{Submitted: submissionOf(job), Change: change, Date: g.noticeDate(ctx)}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.bytes < mostUnposted {
-		o.waiting, o.bytes = append(o.waiting, archive.Amendment{Submitted: submissionOf(job), Change: change}), o.bytes+noticeBytes+proto.Size(change)
+		o.waiting, o.bytes = append(o.waiting, notice), o.bytes+noticeBytes+proto.Size(change)
 	}
+}
+
+// noticeDate returns a seal that comes after all that the grid has answered, or nil.
+func (g *Gateway) noticeDate(ctx context.Context) *historypb.NoticeDate {
+	if !g.Rules().DatesNotices() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noticeWait)
+	defer cancel()
+	for present, err := g.askHorizon(ctx); err == nil; err = ctx.Err() {
+		if epoch, at := g.uplink.Jobs.Seal(); epoch >= present.Epoch {
+			return &historypb.NoticeDate{Epoch: epoch, Time: int64(at)}
+		}
+		history.Sleep(ctx, time.Millisecond)
+	}
+	return nil
 }
 
 // flush follows the notices of a request. It gives up on an archive that does not answer.
@@ -60,11 +79,7 @@ func (o *outbox) flush(ctx context.Context, req *reprisev1.AmendJobRequest) {
 	o.mu.Lock()
 	tried, waits := o.tried, len(o.waiting) > 0 && !o.overdue
 	o.mu.Unlock()
-	select {
-	case o.wake <- struct{}{}:
-	default:
-	}
-	if !waits {
+	if o.rouse(); !waits {
 		return
 	}
 	endTurn(ctx)
@@ -74,6 +89,13 @@ func (o *outbox) flush(ctx context.Context, req *reprisev1.AmendJobRequest) {
 		o.mu.Lock()
 		o.overdue = len(o.waiting) > 0
 		o.mu.Unlock()
+	}
+}
+
+func (o *outbox) rouse() {
+	select {
+	case o.wake <- struct{}{}:
+	default:
 	}
 }
 

@@ -10,8 +10,11 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
@@ -33,9 +36,11 @@ type Amendment struct {
 	Submitted uint64
 	// Change has the job's revision after it.
 	Change *reprisev1.AmendJobRequest
-	// A reader is told whose it is, and whether that lineage's revisions say nothing of its own, as it neither descends from it nor has heeded it.
-	Lineage string
-	Foreign bool
+	// Date is nil if the poster could not tell one.
+	Date *historypb.NoticeDate
+	// A reader is told whose it is, whether that is an ancestor, and whether its line of descent has yet to heed that lineage.
+	Lineage            string
+	Ancestor, Unheeded bool
 }
 
 // PostAmendments writes notices for the archive's reader.
@@ -47,7 +52,9 @@ func (a *Archive) PostAmendments(ctx context.Context, notices []Amendment) error
 	var steps []func() error
 	for _, n := range notices {
 		key := fmt.Sprintf("%s%s/%d-%016x", amendmentsFolder, a.Lineage(), n.Submitted, model.Checksum(model.Marshal(n.Change)))
-		steps = append(steps, func() error { return a.ensureMessage(ctx, key, n.Change, new(reprisev1.AmendJobRequest)) })
+		dated := proto.CloneOf(n.Change)
+		dated.ProtoReflect().SetUnknown(model.Marshal(n.Date))
+		steps = append(steps, func() error { return a.ensureMessage(ctx, key, dated, new(reprisev1.AmendJobRequest)) })
 	}
 	return a.together(steps)
 }
@@ -89,11 +96,15 @@ func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) err
 		steps[i] = func() error {
 			submitted, _ := leadingNumber(path.Base(key))
 			poster := posterOf(key)
-			notices[i] = Amendment{submitted, new(reprisev1.AmendJobRequest), poster, line != nil && !known[poster] && !slices.Contains(line, poster)}
-			if err := a.readMessage(ctx, key, notices[i].Change); IsLoss(err) {
+			n := &notices[i]
+			*n = Amendment{Submitted: submitted, Change: new(reprisev1.AmendJobRequest), Lineage: poster, Ancestor: slices.Contains(line, poster), Unheeded: line != nil && !known[poster]}
+			if err := a.readMessage(ctx, key, n.Change); IsLoss(err) {
 				slog.Warn("the notice of an unshare or a hold cannot be read; repeat any that this history may have lost", "object", key)
 			} else if err != nil {
 				return a.unreadable(err)
+			}
+			if date := new(historypb.NoticeDate); proto.Unmarshal(n.Change.ProtoReflect().GetUnknown(), date) == nil && date.Epoch > 0 {
+				n.Date = date
 			}
 			return nil
 		}

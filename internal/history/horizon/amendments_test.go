@@ -1,6 +1,7 @@
 package horizon_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"testing"
 	"time"
@@ -8,8 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
-	"github.com/reprise-grid/reprise/test/knownbug"
-	"github.com/reprise-grid/reprise/test/tier"
 )
 
 func (c cluster) change(job uint64, request *reprisev1.AmendJobRequest) {
@@ -135,22 +134,51 @@ func TestACousinsUnshareAndHoldAreRepeatedOnceWhateverTheirRevision(t *testing.T
 
 func TestAnUnshareOutlastsAmendmentsThatAreMadeWithoutTheArchive(t *testing.T) {
 	t.Parallel()
-	tier.RealClock(t)
-	knownbug.Fails(t, `are \[\] \[eve\]`)
 	w := &world{keepLocal: time.Hour}
 	w.found(t)
 	w.Start(w.Nodes()...)
 	job, putBack := w.Wait(w.Submit(large, &reprisev1.JobSpec{ReadableBy: []string{"eve"}})).Id, w.copyFolders()
-	w.change(job, &reprisev1.AmendJobRequest{Unshare: []string{"eve"}})
-	putBack()
-	w.Archive = ""
-	w.startAcceptingLoss(true)
-	for _, text := range []string{"once", "twice"} {
-		w.change(job, &reprisev1.AmendJobRequest{Tags: map[string]string{"tagged": text}})
+	w.change(job, &reprisev1.AmendJobRequest{Unshare: []string{"eve"}, Hold: new(true)})
+	// The second time, it is the repetition that is given up.
+	for range 2 {
+		putBack()
+		w.Archive = ""
+		w.startAcceptingLoss(true)
+		for range 3 {
+			w.change(job, &reprisev1.AmendJobRequest{Tags: map[string]string{"tagged": rand.Text()}})
+		}
+		putBack = w.stopAndCopy()
+		w.Archive = w.objects.Location()
+		w.Start(w.Nodes()...)
+		w.secure()
+		w.wantMarks(map[uint64]string{job: "[] [] true"})
 	}
-	w.Stop(w.Nodes()...)
-	w.Archive = w.objects.Location()
+}
+
+func TestARepeatedHoldMissesTheMembersThatALostMoveHasDeleted(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
 	w.Start(w.Nodes()...)
+	array, err := w.Client.Submit(t.Context(), &reprisev1.SubmitRequest{
+		Filename: "job.star", Source: `def main(args): sleep(args["for"])`, Spec: &reprisev1.JobSpec{Array: new(reprisev1.Array)}, ItemsJson: `[{"for": 0}, {"for": 86400}]`,
+	})
+	w.must(err)
+	historytest.Eventually(t, "the first member", func() bool {
+		first, _ := w.Client.Job(t.Context(), array.Id+1)
+		return first.GetEndEpoch() > 0
+	})
 	w.secure()
-	w.wantMarks(map[uint64]string{job: "[] [] false"})
+	horizon := w.secure()
+	w.secure()
+	putBack := w.copyFolders()
+	w.moveTo(horizon)
+	w.change(array.Id, &reprisev1.AmendJobRequest{Hold: new(true)})
+	want := map[uint64]string{array.Id: "[] [] true", array.Id + 1: "[] [] false", array.Id + 2: "[] [] true"}
+	w.wantMarks(want)
+	putBack()
+	w.startAcceptingLoss(true)
+	w.awaitCollected(uint64(horizon))
+	w.wantMarks(want)
+	w.wantExpired(array.Id + 1)
 }

@@ -325,7 +325,9 @@ func (w *world) copyFolders() (putBack func()) {
 
 func (w *world) stopAndCopy() (putBack func()) {
 	copies := w.TempDir()
-	w.secure()
+	if w.Archive != "" {
+		w.secure()
+	}
 	w.Stop(w.Nodes()...)
 	for _, id := range w.nodes(model.Journal) {
 		w.must(os.CopyFS(filepath.Join(copies, id.String()), os.DirFS(w.DataDir(id))))

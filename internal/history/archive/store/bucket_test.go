@@ -141,6 +141,26 @@ func TestOnlyTheStoresOwnWordMakesAnObjectMissing(t *testing.T) {
 	}
 }
 
+func TestOnlyTheStoresOwnWordMakesAnObjectDeleted(t *testing.T) {
+	s := served(t, func(w http.ResponseWriter, r *http.Request) {
+		switch key := path.Base(r.URL.Path); {
+		case key == "behind-a-proxy":
+			w.WriteHeader(http.StatusNotFound)
+		case key != "there":
+			refuse(w, http.StatusNotFound, key)
+		case r.Method == http.MethodDelete:
+			w.WriteHeader(http.StatusNoContent)
+		default:
+			t.Errorf("a deletion sent %s", r.Method)
+		}
+	})
+	for key, deleted := range map[string]bool{"there": true, "NoSuchKey": true, "NoSuchBucket": false, "behind-a-proxy": false} {
+		if err := s.Delete(t.Context(), key); (err == nil) != deleted || errors.Is(err, ErrAbsent) != (key == "NoSuchBucket") {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+}
+
 func TestAListingNeedsNoDates(t *testing.T) {
 	s := served(t, func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, "<ListBucketResult><Contents><Key>origin</Key></Contents></ListBucketResult>")

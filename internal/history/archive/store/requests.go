@@ -28,6 +28,7 @@ func tune(o *s3.Options) {
 	o.DisableLogOutputChecksumValidationSkipped = true
 	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
 		return errors.Join(stack.Initialize.Add(middleware.InitializeMiddlewareFunc("abortAnyway", abortAnyway), middleware.Before),
+			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("deleteUnseen", deleteUnseen), middleware.Before),
 			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("dateListing", dateListing), middleware.Before))
 	})
 }

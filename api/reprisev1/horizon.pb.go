@@ -202,9 +202,11 @@ type MoveHorizonRequest struct {
 	//	*MoveHorizonRequest_Time
 	To isMoveHorizonRequest_To `protobuf_oneof:"to"`
 	// Change nothing, and say what would go.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Without this, a bucket that keeps old versions of what is deleted is refused.
+	VersionsMayStay bool `protobuf:"varint,110,opt,name=versions_may_stay,json=versionsMayStay,proto3" json:"versions_may_stay,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MoveHorizonRequest) Reset() {
@@ -265,6 +267,13 @@ func (x *MoveHorizonRequest) GetTime() *timestamppb.Timestamp {
 func (x *MoveHorizonRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *MoveHorizonRequest) GetVersionsMayStay() bool {
+	if x != nil {
+		return x.VersionsMayStay
 	}
 	return false
 }
@@ -428,10 +437,12 @@ func (x *Garbage) GetBytes() uint64 {
 type SetRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least a second. Unset keeps all that is left.
-	Retention     *durationpb.Duration `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`
-	Replaces      string               `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention *durationpb.Duration `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`
+	Replaces  string               `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// As in MoveHorizonRequest.
+	VersionsMayStay bool `protobuf:"varint,110,opt,name=versions_may_stay,json=versionsMayStay,proto3" json:"versions_may_stay,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetRetentionRequest) Reset() {
@@ -476,6 +487,13 @@ func (x *SetRetentionRequest) GetReplaces() string {
 		return x.Replaces
 	}
 	return ""
+}
+
+func (x *SetRetentionRequest) GetVersionsMayStay() bool {
+	if x != nil {
+		return x.VersionsMayStay
+	}
+	return false
 }
 
 type SetRetentionResponse struct {
@@ -531,11 +549,12 @@ const file_reprise_v1_horizon_proto_rawDesc = "" +
 	"\tversioned\x18\x06 \x01(\bR\tversioned\"\x13\n" +
 	"\x11GetHorizonRequest\"C\n" +
 	"\x12GetHorizonResponse\x12-\n" +
-	"\ahorizon\x18\x01 \x01(\v2\x13.reprise.v1.HorizonR\ahorizon\"}\n" +
+	"\ahorizon\x18\x01 \x01(\v2\x13.reprise.v1.HorizonR\ahorizon\"\xa9\x01\n" +
 	"\x12MoveHorizonRequest\x12\x16\n" +
 	"\x05epoch\x18\x01 \x01(\x04H\x00R\x05epoch\x120\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRunB\x04\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12*\n" +
+	"\x11versions_may_stay\x18n \x01(\bR\x0fversionsMayStayB\x04\n" +
 	"\x02to\"\xda\x01\n" +
 	"\x13MoveHorizonResponse\x12-\n" +
 	"\ahorizon\x18\x01 \x01(\v2\x13.reprise.v1.HorizonR\ahorizon\x12#\n" +
@@ -546,10 +565,11 @@ const file_reprise_v1_horizon_proto_rawDesc = "" +
 	"\aGarbage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"j\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x96\x01\n" +
 	"\x13SetRetentionRequest\x127\n" +
 	"\tretention\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\tR\breplaces\"\x16\n" +
+	"\breplaces\x18\x02 \x01(\tR\breplaces\x12*\n" +
+	"\x11versions_may_stay\x18n \x01(\bR\x0fversionsMayStay\"\x16\n" +
 	"\x14SetRetentionResponseB/Z-github.com/reprise-grid/reprise/api/reprisev1b\x06proto3"
 
 var (

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,8 @@ type testCluster struct {
 	gateways  []*Gateway
 	provider  *signon.Provider
 	log       *slog.Logger
+	// archive is the gateways', or empty for a folder of each one's own.
+	archive string
 	// isolated is a node that hears nobody, and that nobody hears.
 	isolated atomic.Uint32
 	// lagging is a data lane that hears of no new epoch.
@@ -72,9 +75,12 @@ type testCluster struct {
 func startCluster(t testing.TB) *testCluster { return startClusterWith(t, nil, nil) }
 
 // startClusterWith gives the gateways an identity provider and a log, either of which may be nil.
-func startClusterWith(t testing.TB, provider *signon.Provider, log *slog.Logger) *testCluster {
+func startClusterWith(t testing.TB, provider *signon.Provider, log *slog.Logger, changes ...func(*testCluster)) *testCluster {
 	tier.RealClock(t)
 	c := &testCluster{t: t, provider: provider, log: log, ca: must(pki.NewAuthority()), token: pki.NewToken(), topology: &journalpb.Topology{Version: 1, Semantics: model.Semantics}}
+	for _, change := range changes {
+		change(c)
+	}
 	var ids []uint32
 	var meshes, apis []net.Listener
 	for i := range 3 {
@@ -161,7 +167,7 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 		Client: &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.APIClient(), ForceAttemptHTTP2: true}},
 	}))
 	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source(), Log: c.log})
-	g.ServeHorizon(&horizon.Collector{Archive: must(archive.Open(c.t.TempDir())), Source: history.Source(), Known: history.Horizon, Look: func(context.Context) {}, Read: context.Context.Err})
+	g.ServeHorizon(&horizon.Collector{Archive: must(archive.Open(cmp.Or(c.archive, c.t.TempDir()))), Source: history.Source(), Known: history.Horizon, Look: func(context.Context) {}, Read: context.Context.Err})
 	g.ServeLogins(c.provider)
 	g.MountInternal(history.Handler())
 	c.gateways = append(c.gateways, g)

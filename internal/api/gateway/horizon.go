@@ -127,6 +127,8 @@ func (g *Gateway) MoveHorizon(ctx context.Context, r *connect.Request[reprisev1.
 		return respond(preview, err)
 	} else if err := g.mustHaveConditions(ctx); err != nil {
 		return nil, err
+	} else if !r.Msg.VersionsMayStay && g.keepsVersions(ctx) {
+		return nil, versionsWouldStay()
 	} else if _, err := g.RepeatMove(ctx, from); err != nil {
 		return nil, refuse(connect.CodeUnavailable, "the horizon cannot move until this node knows where the archive has it: %v", err)
 	} else if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Horizon{Horizon: to}}); err != nil {
@@ -143,6 +145,8 @@ func (g *Gateway) SetRetention(ctx context.Context, r *connect.Request[reprisev1
 		return nil, err
 	} else if r.Msg.Retention != nil && retention.Period < int64(time.Second) {
 		return nil, invalid("retention must be at least a second; leave it out to keep everything")
+	} else if r.Msg.Retention != nil && !r.Msg.VersionsMayStay && g.keepsVersions(ctx) {
+		return nil, versionsWouldStay()
 	}
 	control := &journalpb.Control{Replaces: r.Msg.Replaces, Kind: &journalpb.Control_Retention{Retention: retention}}
 	return respond(new(reprisev1.SetRetentionResponse), g.replace(ctx, "", grid.RetentionName, retention, control))
@@ -256,6 +260,11 @@ func (g *Gateway) mustBeKept(ctx context.Context, job *reprisev1.Job) error {
 		return err
 	}
 	return expired
+}
+
+func versionsWouldStay() error {
+	return refuse(connect.CodeFailedPrecondition, "the archive's bucket keeps versions, so deleting would erase nothing; "+
+		"give it a rule that expires noncurrent versions, or accept that they stay, and then add --versions-may-stay")
 }
 
 // keepsVersions reports to an operator whether the store holds on to what the horizon deletes.

@@ -130,7 +130,13 @@ func newMoveHorizonCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "list what would go, and delete nothing")
 	// Deletes. Off, as that cannot be undone: set it after a dry run (journal/horizon.md).
 	command.Flags().BoolVar(&confirmed, "yes", false, "confirm that the history is to be deleted")
+	addVersionsFlag(command, &request.VersionsMayStay)
 	return command
+}
+
+func addVersionsFlag(command *cobra.Command, mayStay *bool) {
+	// Lets a bucket with versions be used. Off, as its history would only seem erased: set it once a rule expires them (journal/bugs/a-bucket-was-taken-on-trust.md).
+	command.Flags().BoolVar(mayStay, "versions-may-stay", false, "go on although the bucket keeps old versions of what is deleted")
 }
 
 func (r remote) aimHorizon(ctx context.Context, request *reprisev1.MoveHorizonRequest, when string) error {
@@ -178,6 +184,7 @@ func describePreview(preview *reprisev1.MoveHorizonResponse) *table {
 }
 
 func newKeepCommand() *cobra.Command {
+	request := new(reprisev1.SetRetentionRequest)
 	var confirmed bool
 	command := connected(&cobra.Command{
 		Use:     "keep PERIOD",
@@ -186,7 +193,6 @@ func newKeepCommand() *cobra.Command {
 		Example: "  reprise horizon keep 90d --yes\n  reprise horizon keep forever",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, r remote, args []string) error {
-		request := new(reprisev1.SetRetentionRequest)
 		if args[0] != "forever" {
 			period, err := search.ParseAge(args[0])
 			if err != nil {
@@ -204,5 +210,6 @@ func newKeepCommand() *cobra.Command {
 	})
 	// Deletes. Off, as that cannot be undone, and 6m is six minutes: set it after a dry run (journal/horizon.md).
 	command.Flags().BoolVar(&confirmed, "yes", false, "confirm that the history is to be deleted")
+	addVersionsFlag(command, &request.VersionsMayStay)
 	return command
 }

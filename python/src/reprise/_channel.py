@@ -1,5 +1,6 @@
 """The way to one part of a job and back, which connections and sessions share."""
 
+import sys
 import threading
 import time
 import weakref
@@ -149,7 +150,10 @@ class Channel(PerProcess):
         if listener := self._listener:
             listener.close()
 
-    __del__ = close
+    def __del__(self, is_finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+        # At exit the modules' names may be gone, and the process's end closes the stream.
+        if not is_finalizing():
+            self.close()
 
     def listen(self) -> str:
         """Makes sure that the replies to the next message will come, and returns their address."""

@@ -13,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // heard collects settings and answers, in order.
@@ -25,6 +24,9 @@ type heard struct {
 func (h *heard) Settings(_ *agent.Window, json []byte) { h.payloads = append(h.payloads, string(json)) }
 
 func (h *heard) Answer(_ *agent.Command, result *agent.Result) {
+	if result.LaterSettings != nil {
+		h.payloads = append(h.payloads, string(result.LaterSettings))
+	}
 	h.payloads = append(h.payloads, string(result.Payload))
 }
 
@@ -103,6 +105,5 @@ func TestShotsThatComeTogetherAreFollowedByTheSettingsThatCameMeanwhile(t *testi
 }
 
 func TestAnOutcomeWithoutShotsHasTheSettingsThatCameMeanwhile(t *testing.T) {
-	knownbug.Fails(t, `got \["0.0" "2.0"\]`)
 	expect(t, recalibrated(0), "0.0", "1.0", "2.0")
 }

@@ -8,6 +8,15 @@
 
 **Fix.** It also reads them when any other row or streamed command ends.
 
-**Still open.** A command that is neither streamed nor a sweep is one message, with one text of settings, and keeps the first. A second text would need a new field in the language's messages.
+A command that streams nothing is one message, which had room for one text. From semantics 6 it also has `later_settings`.
 
-**Test.** `TestShotsThatComeTogetherAreFollowedByTheSettingsThatCameMeanwhile`, and the marked `TestAnOutcomeWithoutShotsHasTheSettingsThatCameMeanwhile`.
+| Way to carry them | Verdict |
+|---|---|
+| Report the new settings before the outcome | The outcome would lose its first settings. |
+| A key in the outcome's value | Not every value is an object, and a running session would refuse to join pieces with an unknown key. |
+| A result ahead of the outcome | A program that streams nothing would find a stray message. |
+| An item of its own, which reads as the settings of window 0 | Chosen. Earlier rules pass over a window that does not exist, so an agent need not know the rules, or a job's language. |
+
+**Limit.** Without streamed shots, the kit looks at a command's start and end. Settings that came and went between are not seen.
+
+**Test.** `TestShotsThatComeTogetherAreFollowedByTheSettingsThatCameMeanwhile`, `TestAnOutcomeWithoutShotsHasTheSettingsThatCameMeanwhile`, and for replays, reruns and continuations under each semantics, `TestAnOutcomeHasTheSettingsThatCameWhileItsCommandRan`.

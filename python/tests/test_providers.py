@@ -89,9 +89,12 @@ def test_an_outcome_and_a_row_name_all_settings_that_their_shots_were_taken_unde
         for _ in provide("wandering", grid, tmp_path_factory):
             commands = [reprise.Command("bit c; c = measure $0;", packed=packed) for packed in (False, True)]
             with grid.operator.session("wandering/q") as session:
+                plain = session.run(commands[0].program, shots=2, timeout=60)
+                session.run(commands[0].program, shots=3, timeout=60)  # The bias is 0 again.
                 outcomes = session.submit(commands, shots=3, stream=True).result(60)
     finally:
         grid.stop()
+    assert (plain.settings, plain.later_settings) == ({"bias": 0}, [{"bias": 1}])
     for outcome in *outcomes, *outcomes[1].rows:
         assert [each["bias"] for each in (outcome.settings, *outcome.later_settings)] == [0, 1, 0]
 

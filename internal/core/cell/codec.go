@@ -14,7 +14,7 @@ type codec struct {
 	decoder *vm.Decoder
 	invalid bool
 	// hasSettings says that the program sees devices' settings.
-	hasSettings bool
+	hasSettings, hasLaterSettings bool
 }
 
 func (k *codec) loading() bool { return k.decoder != nil }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
@@ -23,6 +24,8 @@ type command struct {
 	once bool
 	// promised says that its process's own entry in a loan is about to answer it. It is never saved.
 	promised bool
+	// laterSettings are for its outcome, or the zero value.
+	laterSettings vm.Value
 
 	// Set when it is sent. Numbers have no gaps, as agents run commands in order.
 	number uint64
@@ -135,6 +138,10 @@ func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
 }
 
 func (c *Cell) takeResult(agent model.NodeID, item *model.Item) {
+	if id, ok := item.LaterSettings(); ok && c.showsLaterSettings() {
+		c.takeLaterSettings(agent, id, item)
+		return
+	}
 	if id, ok := item.Settings(); ok {
 		c.takeSettings(agent, id, item.Payload)
 		return
@@ -305,7 +312,7 @@ func (c *Cell) closeCommand(r *reservation, index int) *command {
 
 func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte, format encoding) {
 	cmd := c.closeCommand(r, index)
-	m.handle, m.last = r.handle, true
+	m.handle, m.last, m.laterSettings = r.handle, true, cmd.laterSettings
 	if refusal := c.fill(m, content, format); refusal != noReason {
 		m.reason = refusal
 	}

@@ -374,6 +374,11 @@ func (c *Cell) takeBorrowed() {
 	}
 	c.cause = due.cause
 	c.paceInput()
+	if _, later := item.LaterSettings(); err == nil && later && c.showsLaterSettings() {
+		due.items = due.items[size:]
+		c.noteLaterSettings(cmd, due.device, validText(string(item.Payload)))
+		return
+	}
 	if _, changed := item.Settings(); err == nil && changed { // No earlier release lent these.
 		due.items, due.settings = due.items[size:], validText(string(item.Payload))
 		c.tellUse(due.device, due.settings)

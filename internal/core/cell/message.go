@@ -30,9 +30,9 @@ const (
 type message struct {
 	next  *message
 	value vm.Value
-	// settings are those of a command's result, or the zero value.
-	settings vm.Value
-	cause    *Cause
+	// settings are those of a command's result, or the zero value. An outcome may have laterSettings too.
+	settings, laterSettings vm.Value
+	cause                   *Cause
 	// unread, if set, has packed borrowed results in place of value.
 	unread *bytes.Buffer
 
@@ -65,6 +65,7 @@ func (m *message) count(census *vm.Census) {
 	census.Bytes(m.bytes())
 	census.Value(m.value)
 	countSettings(census, m.settings)
+	countSettings(census, m.laterSettings)
 }
 
 // unasked reports whether outsiders decide how many such messages come.
@@ -110,7 +111,7 @@ func (c *Cell) recycle(m *message) {
 		c.untaken.takenAt = c.now
 	}
 	if len(c.env.messages) < pooledMessages {
-		m.value, m.settings, m.cause, m.unread = vm.Value{}, vm.Value{}, nil, nil
+		m.value, m.settings, m.laterSettings, m.cause, m.unread = vm.Value{}, vm.Value{}, vm.Value{}, nil, nil
 		c.env.messages = append(c.env.messages, m)
 	}
 }

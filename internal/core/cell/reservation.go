@@ -127,6 +127,7 @@ func (r *reservation) count(census *vm.Census) {
 	countSettings(census, r.settings)
 	for _, cmd := range r.commands {
 		census.Bytes(cmd.bytes())
+		countSettings(census, cmd.laterSettings)
 	}
 }
 

@@ -127,7 +127,7 @@ func (c *Cell) load(program *Program, state stored.Bytes) error {
 
 // walkShared covers what comes before the processes.
 func (c *Cell) walkShared(k *codec) {
-	k.hasSettings = c.showsSettings()
+	k.hasSettings, k.hasLaterSettings = c.showsSettings(), c.showsLaterSettings()
 	k.settings(&c.latestSettings)
 	if c.m.Rules().ListsDevices() {
 		numbers(k, &c.usesLeft)
@@ -291,6 +291,7 @@ func (c *Cell) walkCommand(k *codec, cmd *command) {
 	if c.m.Rules().QueuesFairly() {
 		k.flags(&cmd.once)
 	}
+	k.laterSettings(&cmd.laterSettings)
 }
 
 func (c *Cell) walkTimer(k *codec, s sleeper) {
@@ -334,7 +335,9 @@ func (m *message) walk(k *codec) {
 	numbers(k, &m.tag, &m.key, &m.origin, &m.size)
 	m.walkFlags(k)
 	k.values(&m.value)
-	k.settings(&m.settings)
+	if k.settings(&m.settings); m.last {
+		k.laterSettings(&m.laterSettings)
+	}
 }
 
 // walkSchedule covers the ready queue and the step, which only a throttled cell has.

@@ -18,6 +18,8 @@ var (
 	outcomeShape     = vm.NewShape("ok", "error", "value", "noisy")
 	tracedShape      = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error", "command", "last", "settings")
 	ranShape         = vm.NewShape("ok", "error", "value", "noisy", "settings")
+	settledShape     = vm.NewShape("kind", "value", "tag", "key", "origin", "sender", "noisy", "error", "command", "last", "settings", "later_settings")
+	ranLaterShape    = vm.NewShape("ok", "error", "value", "noisy", "settings", "later_settings")
 	reservationShape = vm.NewShape("ok", "error", "id", "part", "device", "start", "end")
 	faultShape       = vm.NewShape("id", "devices", "revoked")
 )
@@ -60,6 +62,8 @@ func (c *Cell) resumeWithMessage(t *vm.Thread, m *message) {
 	}
 	if r := c.unseenWindow(m); r != nil {
 		c.m.ResumeWithStruct(t, movedShape, append(fields[:], c.reservationValue(r, noReason))...)
+	} else if m.settles() != 0 && c.showsLaterSettings() {
+		c.m.ResumeWithStruct(t, settledShape, append(fields[:], m.settings, m.laterSettings)...)
 	} else if m.command != 0 && c.showsSettings() {
 		c.m.ResumeWithStruct(t, tracedShape, append(fields[:], m.settings)...)
 	} else if m.command != 0 {
@@ -88,6 +92,9 @@ func (c *Cell) outcomeValue(reason reprisev1.Reason, value vm.Value, noisy bool)
 // ranValue is what run returns in a language that shows settings.
 func (c *Cell) ranValue(m *message) vm.Value {
 	value, failure := c.explain(m.reason, m.value)
+	if c.showsLaterSettings() {
+		return c.m.Struct(ranLaterShape, vm.Bool(m.reason == noReason), failure, value, vm.Bool(m.noisy), m.settings, m.laterSettings)
+	}
 	return c.m.Struct(ranShape, vm.Bool(m.reason == noReason), failure, value, vm.Bool(m.noisy), m.settings)
 }
 

@@ -157,6 +157,8 @@ type Result struct {
 	// Tag labels a free-running device's result. An answer has its command's.
 	Tag     int64
 	Payload []byte
+	// LaterSettings is for an outcome. It has, as JSON, those that the device has come to since the ones that were last reported.
+	LaterSettings []byte
 }
 
 // Reply is a program's message to a device.

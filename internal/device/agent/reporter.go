@@ -41,6 +41,9 @@ func (r reporter) Answer(command *Command, result *Result) {
 	if command.stopped && result.Flags&model.FlagTimeout != 0 {
 		r.refundStall(w, command.startedAt, result.At)
 	}
+	if result.LaterSettings != nil {
+		r.addSettings(w, model.LaterSettingsItem(w.Reservation, command.Number, result.LaterSettings))
+	}
 	r.add(w, command.Number, command.Tag, result)
 	if result.Flags&model.FlagLast != 0 {
 		w.running, w.answeredAt = nil, result.At

@@ -6,14 +6,19 @@ import "github.com/reprise-grid/reprise/internal/core/model"
 const MaxSettingsBytes = 1 << 20
 
 func (r reporter) Settings(of *Window, json []byte) {
-	w := r.windows[of.id()]
-	if w == nil || len(w.outlets) == 0 {
+	if w := r.windows[of.id()]; w != nil {
+		r.addSettings(w, model.SettingsItem(w.Reservation, json))
+	}
+}
+
+func (r reporter) addSettings(w *window, item *model.Item) {
+	if len(w.outlets) == 0 {
 		return
 	}
-	if len(json) > MaxSettingsBytes {
-		json = []byte(`{"error": "the device's settings are over the limit of 1 MiB"}`)
+	if len(item.Payload) > MaxSettingsBytes {
+		item.Payload = []byte(`{"error": "the device's settings are over the limit of 1 MiB"}`)
 	}
 	holder := &w.outlets[w.Cell.Part()%len(w.outlets)]
-	holder.batch = model.SettingsItem(w.Reservation, json).Append(holder.batch)
+	holder.batch = item.Append(holder.batch)
 	r.batched(w, holder)
 }

@@ -53,6 +53,7 @@ type Task struct {
 	answers  []answer
 	bytes    int
 	settings []byte
+	later    []byte
 }
 
 // answer has the settings that it was made under.
@@ -106,6 +107,13 @@ func (t *Task) SetSettings(json []byte) {
 	t.settings = json
 }
 
+// SetLaterSettings gives the outcome, as JSON, the settings that have followed those under which the command ran.
+func (t *Task) SetLaterSettings(json []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.later = json
+}
+
 // report hands over the answers so far, and returns the outcome if they included it.
 func (t *Task) report(report agent.Reporter, announced *[]byte) (outcome *agent.Result) {
 	t.mu.Lock()
@@ -134,7 +142,7 @@ func (t *Task) Answer(flags model.Flags, key int, payload []byte) {
 	if t.ctx.Err() == nil {
 		at := t.startAt + model.Time(t.Elapsed())
 		t.bytes += len(payload)
-		t.answers = append(t.answers, answer{agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload}, t.settings})
+		t.answers = append(t.answers, answer{agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload, LaterSettings: t.later}, t.settings})
 	}
 	for flags&model.FlagLast == 0 && (len(t.answers) >= maxUnreported || t.bytes >= maxUnreportedBytes) && t.ctx.Err() == nil {
 		t.mu.Unlock()

@@ -178,6 +178,9 @@ func (a *agent) produce() {
 				if streams {
 					add(model.Item{Flags: model.FlagJSON, Command: c.Number, Tag: c.Tag, Payload: fmt.Appendf(nil, `{"sample": %d}`, j.random.IntN(1000))})
 				}
+				if j.Drifts && strings.Contains(c.Payload.GetJson(), "long") {
+					body = model.LaterSettingsItem(w.Id, c.Number, fmt.Appendf(nil, `{"drift": %d.5}`, c.Number)).Append(body)
+				}
 				add(model.Item{
 					Flags: model.FlagJSON | model.FlagLast, Command: c.Number, Tag: c.Tag,
 					Payload: fmt.Appendf(nil, `{"sample": %s%d}`, strings.Repeat(" ", j.SampleBytes), j.random.IntN(1000)),

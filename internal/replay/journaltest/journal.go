@@ -51,7 +51,7 @@ type Journal struct {
 	Endless string
 	// Refused, if set, is the text of the commands that devices answer with an error.
 	Refused string
-	// Drifts has agents report new settings for each command, and after every two slow shots.
+	// Drifts has agents report new settings for each command, after every two slow shots, and during a command that says "long".
 	Drifts bool
 	// Rules are those of the next seal, and of the programs that are compiled from now on.
 	Rules rules.Set

@@ -46,6 +46,8 @@ type calendar struct {
 	windows map[uint64]*window
 	// tapedSettings has those of each recorded window, as far as the tape has come.
 	tapedSettings map[uint64]string
+	// tapedLater has the later settings of each recorded command whose outcome is next on the tape.
+	tapedLater map[slot]string
 	// decided holds the recorded requests whose answer the tape has passed.
 	decided map[uint64]bool
 	// awaited holds the granted twins that may have commands still to come.
@@ -61,8 +63,8 @@ type calendar struct {
 func newCalendar(recorded []*recordedWindow) calendar {
 	return calendar{
 		windows: map[uint64]*window{}, decided: map[uint64]bool{}, awaited: map[uint64]*window{}, holders: map[uint64]*window{},
-		tapedSettings: map[uint64]string{},
-		vacant:        slices.SortedFunc(slices.Values(recorded), func(a, b *recordedWindow) int { return cmp.Compare(a.granted.Id, b.granted.Id) }),
+		tapedSettings: map[uint64]string{}, tapedLater: map[slot]string{},
+		vacant: slices.SortedFunc(slices.Values(recorded), func(a, b *recordedWindow) int { return cmp.Compare(a.granted.Id, b.granted.Id) }),
 	}
 }
 

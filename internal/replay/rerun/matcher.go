@@ -257,7 +257,10 @@ func (p *part) answer(asked *command, w *window, recorded *command, items []byte
 	in := model.Input{Kind: model.KindResults, Cell: p.id, Source: model.SourceOf(model.NodeID(w.granted.Agent), 0)}
 	in.Body = w.appendSettings(nil, asked.reservation, recorded.settings)
 	for item := range model.Items(items) {
-		if isSettings(item) {
+		if _, later := item.LaterSettings(); later {
+			in.Body = model.LaterSettingsItem(asked.reservation, asked.number, item.Payload).Append(in.Body)
+			continue
+		} else if isSettings(item) {
 			in.Body = w.appendSettings(in.Body, asked.reservation, string(item.Payload))
 			continue
 		}

@@ -84,6 +84,11 @@ func (p *part) takeDecisions(body []byte) {
 	}
 }
 
+func (p *part) isFromAgentOf(window uint64, in *model.Input) bool {
+	w := p.recorded.windows[window]
+	return w != nil && model.NodeID(w.granted.GetAgent()) == model.SourceNode(in.Source)
+}
+
 // takeInput passes on what the rerun has asked for of a recorded input, and all that comes unasked.
 // It returns the rest of the body, if that must wait until the cell has run.
 func (p *part) takeInput(in model.Input) (rest []byte) {
@@ -94,13 +99,21 @@ func (p *part) takeInput(in model.Input) (rest []byte) {
 			// An outcome before a window's close may make the program send the commands that the close is to end.
 			if rest != nil || len(in.Body) > 0 && item.Flags&model.FlagClosed != 0 && p.anyLeftIn(item.Reservation) {
 				rest = item.Append(rest)
+			} else if id, is := item.LaterSettings(); is {
+				if p.isFromAgentOf(id, &in) {
+					p.tapedLater[slot{id, item.Command}] = string(item.Payload)
+				}
 			} else if id, is := item.Settings(); is {
-				if w := p.recorded.windows[id]; w != nil && model.NodeID(w.granted.GetAgent()) == model.SourceNode(in.Source) {
+				if p.isFromAgentOf(id, &in) {
 					p.tapedSettings[id] = string(item.Payload)
 				}
 			} else if id := item.Reservation; p.wants(item) {
 				if item.Command != 0 {
 					in.Body = p.windows[id].appendSettings(in.Body, id, p.tapedSettings[id])
+				}
+				if later, came := p.tapedLater[slot{id, item.Command}]; came {
+					in.Body = model.LaterSettingsItem(id, item.Command, []byte(later)).Append(in.Body)
+					delete(p.tapedLater, slot{id, item.Command})
 				}
 				in.Body = item.Append(in.Body)
 			}

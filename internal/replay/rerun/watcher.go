@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -203,12 +204,14 @@ func (p *recordedPart) noteResult(agent model.NodeID, item *model.Item, packed [
 	id, isSettings := item.Settings()
 	if !isSettings {
 		id = item.Reservation
+	} else if window, later := item.LaterSettings(); later && rules.Named(p.start.GetSemantics()).ShowsLaterSettings() {
+		id, isSettings = window, false // They stay among the command's own items.
 	}
 	switch w := p.windows[id]; {
 	case w == nil || w.granted == nil || model.NodeID(w.granted.Agent) != agent:
 	case isSettings:
 		w.settings = string(item.Payload)
-	case item.Flags&model.FlagClosed != 0:
+	case item.Flags&model.FlagClosed != 0 && item.Reservation != 0:
 	case item.Command == 0:
 		w.runsFreely, p.runsFreely = true, true
 	case p.recording.keeps(len(item.Payload)):

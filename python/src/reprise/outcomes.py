@@ -25,7 +25,7 @@ class Outcome:
     A shot is its bits or its phases, or a dict if the device says more of it. A device may report no single shots.
     ``noisy`` says that the device distrusts some of it, and ``noisy_shots`` gives the positions of such shots.
     ``settings`` are what the device reported of itself, such as its calibration. If they changed while a command
-    ran in pieces, ``later_settings`` has those that followed.
+    ran, ``later_settings`` has those that followed.
 
     A sweep has an outcome for each of its ``rows``. If it failed, those are the ones that finished, from the first on.
     If they ran on several devices, ``device`` names each, with commas.

@@ -18,7 +18,7 @@
 # {"first"}, with "refused" if they are not taken, and with "total" if they complete their batch. None of a batch runs until then.
 #
 # Commands with "then", a number of seconds, go on in turns of that length, under their "queue" options, if they outlast a booking.
-# With "device" too, they run on no other. "needs" and "unfit" choose the device of a turn.
+# With "device" too, they run on no other. "needs", "unfit" and "avoid" choose the device of a turn.
 # With "counts_only", nothing else of a split command's outcome is wanted.
 # With "alone", the session is theirs only, and fails if none of them has a result.
 # It also fails if its client has raised an exception, or if it expires and the client that used it last has not exited cleanly.
@@ -376,6 +376,8 @@ def take_outcome(args, request, task, m, error, counts):
     task["noisy"] = task["noisy"] or m.noisy
     if not error:
         note_settings(request, task, settings_of(m))
+        if getattr(m, "later_settings", None):  # since semantics 6
+            note_settings(request, task, m.later_settings)
     if task["oversized"]:
         answer(request, task, error = TOO_LARGE)
         return False

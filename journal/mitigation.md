@@ -20,7 +20,7 @@ The default stays level 0, although IBM's is 1. Programs then cost what they did
 | Fractional factors | The fit uses the factor that whole folds reach. | With three gates, 1.5 is really 1.67. |
 | What is extrapolated | Each term | A sum of decays with both signs is no exponential. |
 | Several devices | All rows of a point go to one device, and each device is calibrated. | Dealing by shots would fit one curve through two devices' noise. |
-| Circuits without a layout, on a device with a coupling map | Refused | The provider would place the calibration and the experiment separately. |
+| Circuits without a layout, on a device with a coupling map | Refused; a backend for any device [avoids such devices](bugs/a-new-provider-broke-mitigation.md) | The provider would place the calibration and the experiment separately. |
 
 A rate of decay cannot be fitted to a term within four standard errors of zero. Such a term takes the next extrapolator, and at last a line.
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -227,8 +228,12 @@ func (dev *device) carryOut(c *Command) ([]byte, error) {
 	if err = cmp.Or(c.lostShot, err); err != nil {
 		return nil, err
 	}
-	// Any of its shots may have been taken just now. An outcome that comes alone has room only for the first settings.
-	if shotByShot := dev.Streams && c.streamed > 0; !shotByShot && (c.row != nil || c.streamed > 0) {
+	// Unless each shot came with its settings, any of them may have been taken just now.
+	if c.row == nil && (!c.Stream || c.streamed == 0) {
+		if latest := dev.status.Load().settings; !bytes.Equal(latest, c.settings) {
+			t.SetLaterSettings(latest)
+		}
+	} else if !dev.Streams || c.streamed == 0 {
 		c.renewSettings()
 	}
 	return encode(value)
@@ -239,7 +244,13 @@ func (dev *device) read(t *runner.Task, r runner.Request) (*Circuit, error) {
 	if err != nil {
 		return nil, err
 	}
-	circuit, err := program.List(t.Context(), r.Inputs.Fixed)
+	var own []qasm.OwnGate
+	for _, native := range dev.status.Load().target.GetInstructions() {
+		if gate := (qasm.OwnGate{Name: native.Name, Qubits: int(native.Width), Params: int(native.Params)}); gate.Qubits > 0 && !slices.Contains(own, gate) {
+			own = append(own, gate)
+		}
+	}
+	circuit, err := program.List(t.Context(), r.Inputs.Fixed, own...)
 	if err == nil && circuit.Qubits > dev.Size {
 		return nil, fmt.Errorf("the circuit needs %d qubits, and %s has %d", circuit.Qubits, t.Device.GetName(), dev.Size)
 	}

@@ -192,12 +192,16 @@ func (x *Qubit) GetFrequency() float64 {
 type NativeInstruction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Qiskit: a standard gate, "measure", "reset", "delay", or control flow such as "if_else".
+	// With a width, it is a gate of the device's own.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// In the order of its operands. Empty means any qubits.
 	Qubits  []uint32 `protobuf:"varint,2,rep,packed,name=qubits,proto3" json:"qubits,omitempty"`
 	Seconds *float64 `protobuf:"fixed64,3,opt,name=seconds,proto3,oneof" json:"seconds,omitempty"`
 	// The probability that it goes wrong.
-	Error         *float64 `protobuf:"fixed64,4,opt,name=error,proto3,oneof" json:"error,omitempty"`
+	Error *float64 `protobuf:"fixed64,4,opt,name=error,proto3,oneof" json:"error,omitempty"`
+	// For a gate of the device's own, how many qubits it acts on, and how many real parameters it takes.
+	Width         uint32 `protobuf:"varint,110,opt,name=width,proto3" json:"width,omitempty"`
+	Params        uint32 `protobuf:"varint,111,opt,name=params,proto3" json:"params,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +260,20 @@ func (x *NativeInstruction) GetSeconds() float64 {
 func (x *NativeInstruction) GetError() float64 {
 	if x != nil && x.Error != nil {
 		return *x.Error
+	}
+	return 0
+}
+
+func (x *NativeInstruction) GetWidth() uint32 {
+	if x != nil {
+		return x.Width
+	}
+	return 0
+}
+
+func (x *NativeInstruction) GetParams() uint32 {
+	if x != nil {
+		return x.Params
 	}
 	return 0
 }
@@ -371,12 +389,14 @@ const file_reprise_v1_device_proto_rawDesc = "" +
 	"\x03_t1B\x05\n" +
 	"\x03_t2B\f\n" +
 	"\n" +
-	"_frequency\"\x8f\x01\n" +
+	"_frequency\"\xbd\x01\n" +
 	"\x11NativeInstruction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06qubits\x18\x02 \x03(\rR\x06qubits\x12\x1d\n" +
 	"\aseconds\x18\x03 \x01(\x01H\x00R\aseconds\x88\x01\x01\x12\x19\n" +
-	"\x05error\x18\x04 \x01(\x01H\x01R\x05error\x88\x01\x01B\n" +
+	"\x05error\x18\x04 \x01(\x01H\x01R\x05error\x88\x01\x01\x12\x14\n" +
+	"\x05width\x18n \x01(\rR\x05width\x12\x16\n" +
+	"\x06params\x18o \x01(\rR\x06paramsB\n" +
 	"\n" +
 	"\b_secondsB\b\n" +
 	"\x06_error\"/\n" +

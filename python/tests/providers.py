@@ -306,6 +306,12 @@ elif kind == "pair":
     provider.serve([Heralded(name, 1) for name in "ab"], node, cluster)
 elif kind == "tally":
     provider.serve([tally()], node, cluster)
+elif kind == "vendor":
+    from vendor import Chip
+
+    from reprise.qiskit.agent import serve
+
+    serve({"chip": Chip(count)}, node, cluster)
 elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half", "choosy")]
     others = [Scripted("scripted", 1, "analog"), Speller("speller", 10), Forwarder("forwarder", 1)]

@@ -14,7 +14,7 @@ from qiskit.providers import JobStatus
 
 import reprise
 from reprise import _ending
-from reprise.qiskit import get_backend
+from reprise.qiskit import Sampler, get_backend
 
 
 @pytest.mark.parametrize("kind", ["session", "booking", "together"])
@@ -206,3 +206,23 @@ def test_a_close_in_a_finally_does_not_hide_an_exception(client):
         recovering.close()
     assert "raised ZeroDivisionError" in failing.job.wait(60).error
     assert recovering.job.wait(60).state == "succeeded"
+
+
+@pytest.mark.parametrize("status", JobStatus)
+def test_a_status_equals_its_name_and_no_other(status):
+    assert [each.name for each in JobStatus if status == each.name] == [status.name]
+    assert [each for each in JobStatus if status.name != each] == [each for each in JobStatus if each != status]
+    assert status in {status.name} and status.name in {status} and status != status.value
+
+
+def test_a_primitives_status_is_qiskits_and_equals_ibms(client):
+    job = Sampler(get_backend(client=client)).run([QuantumCircuit(1).measure_all(inplace=False)])
+    job.result(60)
+    assert job.status() == "DONE" and job.status() is JobStatus.DONE
+
+
+def test_a_session_that_is_left_open_ends_its_process_with_no_error_of_its_own(cluster):
+    source = "import os, reprise; os.kept = reprise.connect().session(expire=1); os.kept.run('wrong')"
+    environment = os.environ | {"REPRISE_CONFIG": str(cluster.folder / "client.json")}
+    ended = subprocess.run([sys.executable, "-c", source], env=environment, capture_output=True, text=True)
+    assert ended.stderr.splitlines()[-1].startswith("reprise.errors.DeviceError"), ended.stderr

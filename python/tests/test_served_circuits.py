@@ -2,6 +2,8 @@
 
 import threading
 import time
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -119,3 +121,22 @@ def test_a_loop_with_a_jump_is_not_routed(name, jump, physical):
     assert "for_loop" in translate([*triangle["instructions"], *swap], swap).count_ops()
     with pytest.raises(QiskitError, match="cannot be routed"):
         translate([], triangle["instructions"])
+
+
+@pytest.mark.parametrize("physical", [False, True])
+def test_like_circuits_are_routed_alike(physical):
+    device = BackendDevice("line", GenericBackendV2(6, coupling_map=CouplingMap.from_line(6), noise_info=False))
+    crossed = listing(*[[a, b] for a in range(6) for b in range(a)], physical=physical) | {"qubits": 6}
+    first, *others = (device._native(crossed, "crossed") for _ in range(10))
+    assert all(each == first for each in others)
+
+
+def test_only_a_lasting_failure_to_tell_its_status_takes_a_backend_down(monkeypatch):
+    monkeypatch.setattr("reprise.qiskit.agent._STATUS_PAUSE_S", 0)
+    device, busy = BackendDevice("line", line()), ConnectionError("busy")
+    up, off = (SimpleNamespace(operational=each, status_msg="") for each in (True, False))
+    device.backend.status = Mock(side_effect=[busy, busy, up, off, *[busy] * 100])
+    assert device.check().target
+    for error in "not operational", "busy":
+        with pytest.raises(Exception, match=error):
+            device.check()

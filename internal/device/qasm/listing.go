@@ -31,6 +31,8 @@ type Listing struct {
 //	while_loop     Body while Condition holds
 //	for_loop       Body, Count times
 //	break_loop, continue_loop
+//
+// It may also name a gate that the device has declared as its own.
 type Instruction struct {
 	Name   string    `json:"name"`
 	Qubits []int     `json:"qubits,omitempty"`
@@ -45,6 +47,9 @@ type Instruction struct {
 	Body      []Instruction `json:"body,omitempty"`
 	Else      []Instruction `json:"else,omitempty"`
 	Count     int           `json:"count,omitempty"`
+	// Definition is what the circuit says that a gate of the device's own does, on qubits that count from 0 in the order
+	// of Qubits. A circuit may give any gate that name. It is nil for an opaque gate.
+	Definition []Instruction `json:"definition,omitzero"`
 }
 
 // maxTerms bounds the size of a listing's conditions, which one instruction can have thousands of.
@@ -68,16 +73,17 @@ type lister struct {
 	bits              map[int]int
 	highest           int
 	physical, virtual bool
+	own               []OwnGate
 }
 
 // List is [Program.BindContext] for a real device. It has no limit on active qubits, and refuses
 // what needs a classical processor beside the device: variables that change while the circuit runs.
-func (p *Program) List(ctx context.Context, inputs map[string]float64) (*Listing, error) {
+func (p *Program) List(ctx context.Context, inputs map[string]float64, own ...OwnGate) (*Listing, error) {
 	c, err := p.start(ctx, inputs)
 	if err != nil {
 		return nil, err
 	}
-	l := &lister{bits: map[int]int{}, highest: None}
+	l := &lister{bits: map[int]int{}, highest: None, own: own}
 	c.lister = l
 	if err := c.statements(p.statements); err != nil {
 		return nil, err
@@ -155,12 +161,24 @@ func (c *compiler) listGate(line int, name string, g *gate, args []float64, modi
 			return err
 		case standard != "":
 			return c.lister.add(line, Instruction{Name: standard, Qubits: qubits, Params: args})
+		case c.lister.ownName(name, g) != "":
+			return c.listOwn(line, c.lister.ownName(name, g), g, args, qubits)
 		case g == c.library["delay"]:
 			return c.lister.add(line, Instruction{Name: "delay", Qubits: qubits, Params: args, Unit: "dt"})
-		case g.matrix == nil:
-			return c.apply(line, g, args, qubits)
 		}
+		return c.listDefinition(line, g, args, qubits)
 	}
+	return c.listUnitaries(line, g, args, modifiers, qubits)
+}
+
+func (c *compiler) listDefinition(line int, g *gate, args []float64, qubits []int) error {
+	if g.matrix == nil {
+		return c.apply(line, g, args, qubits)
+	}
+	return c.listUnitaries(line, g, args, nil, qubits)
+}
+
+func (c *compiler) listUnitaries(line int, g *gate, args []float64, modifiers []boundModifier, qubits []int) error {
 	ops, places, err := c.expand(line, g, args, modifiers, qubits)
 	for _, op := range ops {
 		if err == nil && op.Gate.Target != None {

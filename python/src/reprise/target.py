@@ -9,12 +9,22 @@ from ._wire import Json
 
 @dataclass(frozen=True)
 class NativeInstruction:
-    """``name`` is as in Qiskit. No ``qubits`` means any. ``error`` is the probability that it goes wrong."""
+    """``name`` is as in Qiskit. No ``qubits`` means any. ``error`` is the probability that it goes wrong.
+
+    A gate of the device's own has a ``width`` in qubits, and so many real ``params``. Circuits then list it by name.
+    """
 
     name: str
     qubits: tuple[int, ...] = ()
     seconds: float | None = None
     error: float | None = None
+    width: int = 0
+    params: int = 0
+
+    @classmethod
+    def _parse(cls, each: Json) -> Self:
+        own = each.get("width", 0), each.get("params", 0)
+        return cls(each["name"], tuple(each.get("qubits", ())), each.get("seconds"), each.get("error"), *own)
 
 
 @dataclass(frozen=True)
@@ -51,10 +61,7 @@ class DeviceTarget:
     @classmethod
     def _parse(cls, target: Json) -> Self:
         return cls(
-            instructions=tuple(
-                NativeInstruction(each["name"], tuple(each.get("qubits", ())), each.get("seconds"), each.get("error"))
-                for each in target.get("instructions", ())
-            ),
+            instructions=tuple(map(NativeInstruction._parse, target.get("instructions", ()))),
             shot_seconds=target.get("shotSeconds", 0),
             dt=target.get("dt", 0),
             granularity=target.get("granularity", 0),

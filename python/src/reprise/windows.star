@@ -38,6 +38,8 @@ def join_queue(state, args, request):
     if device == args["domain"] and "needs" in request.value:
         own, more = options["needs"], request.value["needs"]
         options["needs"] = dict(own, qubits = max(own.get("qubits", 0), more["qubits"]), gates = sorted(set(own.get("gates", []) + more["gates"])))
+        if "avoid" in request.value:
+            options["avoid"] = request.value["avoid"]
     least = args["seconds"] if state["cramped"] else min(SHORTEST_TURN, args["seconds"])
     idle = min(max(args["idle"], SHORTEST_TURN), LONGEST_IDLE)
     return book(device, args["seconds"], queue = True, at_least = least, idle = idle, wait = False, **options)

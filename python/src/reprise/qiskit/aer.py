@@ -27,7 +27,7 @@ def spelled_out(described: DeviceTarget, qubits: int) -> Target:
     """Of the gates between any qubits, it keeps only cx and cz, if the device has one of them."""
     has_paired = any(each.name in _PAIRED for each in described.instructions)
     instructions = []
-    for each in described.instructions:
+    for each in (each for each in described.instructions if not each.width):  # Aer has no device's own gates.
         if each.qubits or each.name not in GATES:
             instructions.append(each)
         elif (width := GATES[each.name].num_qubits) == 1 or each.name in _PAIRED or (width == 2 and not has_paired):

@@ -29,11 +29,14 @@ from .._wire import Json
 from ..errors import RepriseError
 from .export import IN_PLACE_MARK
 from .listing import circuit_of, shot_reader, written_bits
+from .natives import Natives
 from .target import describe
 from .translation import Translation
 
 _LONGEST_POLL_S = 0.5
 _FETCH_RETRIES = 3
+# Together well within the 30 s that the kit waits for a check.
+_STATUS_RETRIES, _STATUS_PAUSE_S = 5, 2.0
 _UNANSWERED_BEFORE_FETCH = 10
 # A backend keeps all of a result's different outcomes, or with memory all its shots, in several copies.
 _MAX_RESULT_BITS = 1 << 27
@@ -110,7 +113,7 @@ class BackendDevice(provider.Device):
         self._inherited = state
 
     def check(self) -> provider.Status:
-        if hasattr(self.backend, "status") and not (status := self.backend.status()).operational:
+        if hasattr(self.backend, "status") and not (status := self._asked_status()).operational:
             raise RepriseError(f"{self.backend.name} is not operational: {status.status_msg}")
         target = describe(self.backend.target, self._shot_seconds)
         calibration = [[e.name, e.qubits, e.seconds, e.error] for e in target.instructions if e.seconds or e.error]
@@ -118,6 +121,14 @@ class BackendDevice(provider.Device):
         if (latest := provider.Status(target, settings)) != self._status:  # The kit sends each new object.
             self._status = latest
         return self._status
+
+    def _asked_status(self) -> Any:
+        """A service refuses a request now and then, which is no reason to cancel the job that it runs."""
+        for _ in range(_STATUS_RETRIES):
+            with suppress(Exception):
+                return self.backend.status()
+            time.sleep(_STATUS_PAUSE_S)
+        return self.backend.status()
 
     def run(self, command: provider.Command) -> object:
         memory = {"memory": True} if command.stream and "memory" in self.backend.options else {}
@@ -144,7 +155,7 @@ class BackendDevice(provider.Device):
     def _native(
         self, listing: Json, name: str, in_place: bool = False, command: provider.Command | None = None
     ) -> QuantumCircuit:
-        circuit = circuit_of(listing, name)
+        circuit = circuit_of(listing, name, Natives(self.backend.target))
         found: dict[str, Any] = {}
         GatesInBasis(target=self.backend.target)(circuit, found)
         if found["all_gates_in_basis"]:

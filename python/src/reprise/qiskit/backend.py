@@ -3,7 +3,7 @@
 import copy
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import replace
 from numbers import Integral
 from typing import Any, Self, Unpack
@@ -23,11 +23,12 @@ from ..errors import ApiError
 from ..queueing import split_options
 from ..session import Command, Session
 from ..target import DeviceTarget
-from . import aer
+from . import aer, natives
 from .errors import BackendNotFound, CannotRun, as_qiskit
 from .export import command_of, metadata_of
 from .job import RepriseJob
 from .needs import placement
+from .routing import check_routing
 from .sweeps import row_by_row
 from .target import UNRESTRICTED, common_to, target_of
 
@@ -65,6 +66,9 @@ class RepriseBackend(BackendV2):
 
     _choice: dict[str, Session | None] | None = None
     """Is shared by the copies of a session that took a booking's device. Its first job may go "elsewhere"."""
+    _unplacing: list[str] | None = None
+    """The devices on which any qubits can meet, once that has been asked."""
+    _avoided: Sequence[str] = ()
 
     def __init__(
         self, client: Client, device: str, seconds: Seconds, options: SessionOptions, move: bool = False
@@ -118,6 +122,25 @@ class RepriseBackend(BackendV2):
     def _may_place_qubits(self) -> bool:
         """Whether a device may have to choose the physical qubits of a circuit that has no layout."""
         return self.target.build_coupling_map() is not None or not self._is_described
+
+    @as_qiskit()
+    def _without_placing(self, devices: Sequence[str] = ()) -> Self | None:
+        """The same backend for only those devices, that never choose a circuit's qubits. None if it has none."""
+        if self._unplacing is None:
+            with strands.entered(self._describing):
+                self._unplacing = [each.name for each in self._devices if self._joins_any_qubits(each.name)]
+        if not self._unplacing or not set(devices) <= set(self._unplacing):
+            return None
+        twin = copy.copy(self)
+        twin._devices = [each for each in self._devices if each.name in self._unplacing]
+        twin._avoided = [each.name for each in self._devices if each.name not in self._unplacing]
+        return None if self._device in twin._avoided else twin
+
+    def _joins_any_qubits(self, device: str) -> bool:
+        with suppress(ApiError):
+            described = self.client.describe(device)
+            return bool(described.instructions) and described.coupling_map is None
+        return False
 
     def _may_move_qubits(self, circuit: QuantumCircuit) -> bool:
         """Whether a device may measure other physical qubits than the circuit says."""
@@ -220,11 +243,19 @@ class RepriseBackend(BackendV2):
         if chosen["seed_simulator"] is not None:
             raise ValueError("a device cannot be seeded; to see the same samples again, use retrieve_job")
         commands, metadata = [], []
-        # A generator may change its circuit for the next one.
-        for circuit in [run_input] if isinstance(run_input, QuantumCircuit) else run_input:
-            commands.append(replace(command_of(circuit), shots=chosen["shots"]))
-            metadata.append(metadata_of(circuit))
+        with self._exporting():
+            # A generator may change its circuit for the next one.
+            for circuit in [run_input] if isinstance(run_input, QuantumCircuit) else run_input:
+                self._check_routing(circuit)
+                commands.append(replace(command_of(circuit), shots=chosen["shots"]))
+                metadata.append(metadata_of(circuit))
         return self._tagged(tags).start(commands, bool(chosen["memory"]), metadata)
+
+    def _check_routing(self, circuit: QuantumCircuit) -> None:
+        check_routing(circuit, lambda: self._description.coupling_map is not None)
+
+    def _exporting(self) -> AbstractContextManager[None]:
+        return natives.offered({name for each in self._devices for name in each.gates})
 
     def _tagged(self, tags: Tags) -> Self:
         if not (added := named_tags(tags)):
@@ -242,10 +273,12 @@ class RepriseBackend(BackendV2):
         """Submits circuits that have been exported already."""
         rules: Json = {"stream": stream, "counts_only": True}
         rules |= placement([each.label["needs"] for each in commands], self._devices)
+        avoided = {"avoid": self._avoided} if self._avoided else {}
+        rules |= avoided | {"unfit": [*rules["unfit"], *self._avoided]}
         self._choose(rules["unfit"])
         held = self._session()
         named = {} if self._device == "quantum" or held is not self.held else {"device": self._device}
-        commands = [_wanting(each, {"memory": stream} | named) for each in commands]
+        commands = [_wanting(each, {"memory": stream} | named | avoided) for each in commands]
         if shared := held or (self._own_booking(rules["unfit"]) if self._may_join else None):
             if not shared._takes_sweeps:
                 commands = list(row_by_row(commands))

@@ -4,6 +4,8 @@ Under random flips, readout errors only scale each product of Zs, however they a
 that product's mean on qubits that are all zero.
 """
 
+import math
+import warnings
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -38,15 +40,18 @@ class Readout:
         return np.transpose([self._tally.signs([self.bit_of[qubit] for qubit in each]) for each in products])
 
     def scale(self, qubits: Qubits) -> float:
+        """Is NaN, with a warning, if too little of their signal is kept."""
         if qubits not in self._scales:
             signs = self._signs([qubits])
             scale, error = self._tally.means(signs).item(), self._tally.variances(signs)[0].item() ** 0.5
             if abs(scale) <= _SIGNIFICANT * error:
-                raise CannotRun(
+                warnings.warn(
                     f"the readout of qubits {list(qubits)} on {self.device} keeps {scale:.3f} ± {error:.3f} of their "
-                    "signal, too little to correct; use the job's reanalyse, with a calibration of more shots or with "
-                    "measure_mitigation=False"
+                    "signal, too little to correct, so the estimates that need them are NaN; use the job's reanalyse, "
+                    "with a calibration of more shots or with measure_mitigation=False",
+                    stacklevel=2,
                 )
+                return math.nan
             self._scales[qubits] = scale
         return self._scales[qubits]
 

@@ -21,6 +21,15 @@ from .errors import JobTimeout, as_qiskit
 _ANY_DEVICE = "reprise:quantum"
 
 
+def _is_or_names(status: JobStatus, other: object) -> Any:
+    return status.name == other if isinstance(other, str) else status is other or NotImplemented
+
+
+# IBM's jobs give a status as its name, and Qiskit's as a member, which programs compare with `is`. Only the member
+# itself can pass both tests. It hashes as its name already (journal/bugs/a-status-did-not-equal-its-name.md).
+JobStatus.__eq__ = _is_or_names
+
+
 class RepriseJob(JobV1):
     """The circuits of one ``run``. ``batch.session.job`` is the Reprise job that runs them."""
 
@@ -139,6 +148,8 @@ def _shortfall(outcome: Outcome, wanted: Json) -> str | None:
     counts = outcome.value.get("counts") if isinstance(outcome.value, dict) else None
     if wanted.get("device", outcome.device) != outcome.device:  # A booking of an earlier release can do that.
         return f"it outlasted its booking and ran on {outcome.device}; run it again"
+    if outcome.device in wanted.get("avoid", ()):  # Its session was bound to that device already.
+        return f"it has no layout, which mitigation needs on {outcome.device}; transpile it for that device"
     if 0 < len(outcome.shots) < wanted.get("shots", 0):
         return f"{outcome.device} gave {len(outcome.shots)} of {wanted['shots']} shots, and a sampler needs all"
     if isinstance(outcome.shots, PackedShots):

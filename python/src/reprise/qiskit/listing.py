@@ -7,15 +7,20 @@ import numpy as np
 from qiskit import QuantumCircuit
 from qiskit.circuit.classical import expr
 from qiskit.circuit.library import UnitaryGate
+from qiskit.exceptions import QiskitError
 
 from .._wire import Json
+from .natives import Natives
 from .target import GATES
 
 
-def circuit_of(listing: Json, name: str | None = None) -> QuantumCircuit:
-    """Builds ``Command.circuit``. Bit n of the result is the listing's bit n."""
+def circuit_of(listing: Json, name: str | None = None, natives: Natives | None = None) -> QuantumCircuit:
+    """Builds ``Command.circuit``. Bit n of the result is the listing's bit n.
+
+    A gate of the device's own is replaced by its definition, unless ``natives`` has it.
+    """
     circuit = QuantumCircuit(listing["qubits"], listing["bits"], name=name)
-    _append(circuit, listing["instructions"] or [])
+    _append(circuit, listing["instructions"] or [], natives)
     return circuit
 
 
@@ -51,7 +56,7 @@ def shot_reader(listing: Json) -> Callable[[str], str]:
     return read
 
 
-def _append(circuit: QuantumCircuit, instructions: Sequence[Json]) -> None:
+def _append(circuit: QuantumCircuit, instructions: Sequence[Json], natives: Natives | None) -> None:
     for each in instructions:
         qubits, params, body = each.get("qubits", []), each.get("params", []), each.get("body", [])
         match each["name"]:
@@ -65,22 +70,38 @@ def _append(circuit: QuantumCircuit, instructions: Sequence[Json]) -> None:
                 circuit.append(_unitary(each), qubits)
             case "if_else":
                 with circuit.if_test(_test(circuit, each["condition"])) as otherwise:
-                    _append(circuit, body)
+                    _append(circuit, body, natives)
                 if "else" in each:
                     with otherwise:
-                        _append(circuit, each["else"])
+                        _append(circuit, each["else"], natives)
             case "while_loop":
                 with circuit.while_loop(_test(circuit, each["condition"])):
-                    _append(circuit, body)
+                    _append(circuit, body, natives)
             case "for_loop":
                 with circuit.for_loop(range(each["count"])):
-                    _append(circuit, body)
+                    _append(circuit, body, natives)
             case "break_loop":
                 circuit.break_loop()
             case "continue_loop":
                 circuit.continue_loop()
-            case name:
+            case name if name in GATES:
                 circuit.append(GATES[name].base_class(*params), qubits)
+            case _:
+                _append_own(circuit, each, natives)
+
+
+def _append_own(circuit: QuantumCircuit, instruction: Json, natives: Natives | None) -> None:
+    name, qubits, steps = instruction["name"], instruction["qubits"], instruction.get("definition")
+    definition = None if steps is None else QuantumCircuit(len(qubits))
+    if definition is not None:
+        _append(definition, steps or (), natives)
+    if natives and (gate := natives.gate(name, instruction.get("params", []), definition)):
+        circuit.append(gate, qubits)
+    elif definition is not None:
+        for step in definition.data:
+            circuit.append(step.operation, [qubits[definition.find_bit(each).index] for each in step.qubits])
+    else:
+        raise QiskitError(f"gate {name!r} has no definition, and cannot run on qubits {qubits} as it is")
 
 
 def _unitary(instruction: Json) -> Any:

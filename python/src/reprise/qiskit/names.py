@@ -5,6 +5,7 @@ It has no public way to choose them, so this extends its table of symbols.
 """
 
 import io
+import re
 from collections import Counter
 from typing import Any
 
@@ -14,23 +15,37 @@ from qiskit.qasm3.exporter import QASM3Builder, SymbolTable
 from qiskit.qasm3.printer import BasicPrinter
 
 from .controls import as_meant
+from .natives import is_offered
 
 SLOT = "reprise_slot_5f1c9e_"
 """Begins the names that stand for a template's angles, which are kept."""
+_OPAQUE = re.compile(r"^gate ((\w+)[^{\n]*) \{\n\}", re.MULTILINE)
 
 
 def anonymous_text(circuit: QuantumCircuit) -> str:
-    """Qubits are named q, q1, q2 and so on, bits c, variables v, and gates that are not standard g."""
+    """Qubits are named q, q1, q2 and so on, bits c, variables v, and gates that are not standard g.
+
+    A gate of a device's own keeps its name, with a number for each definition.
+    """
     builder = _Builder(circuit, ["stdgates.inc"], ["U"], disable_constants=False, allow_aliasing=True)
     builder.symbols = _Numbered()
     text = io.StringIO()
     BasicPrinter(text, indent="  ").visit(builder.build_program())
-    return text.getvalue()
+    return _OPAQUE.sub(lambda found: f"opaque {found[1]};" if found[2] in builder.opaque else found[0], text.getvalue())
 
 
 class _Builder(QASM3Builder):
+    opaque: frozenset[str] = frozenset()
+    """The gates that only a device can define. The exporter cannot write that, so it is given empty definitions."""
+
     def define_gate(self, gate: Gate) -> Any:
-        return super().define_gate(as_meant(gate))
+        if not is_offered(gate) or gate.definition is not None:
+            return super().define_gate(as_meant(gate))
+        empty = Gate(gate.name, gate.num_qubits, gate.params)
+        empty.definition = QuantumCircuit(gate.num_qubits)
+        identifier = super().define_gate(empty)
+        self.opaque |= {identifier.string}
+        return identifier
 
 
 class _Numbered(SymbolTable):
@@ -62,7 +77,9 @@ class _Numbered(SymbolTable):
     def register_gate(self, name: str, source: Gate, *definition: object) -> Any:
         if source._standard_gate is not None:  # A device knows its native gates by these names.
             return super().register_gate(name, source, *definition)
-        identifier = super().register_gate(f"g{len(self.user_gate_idents) or ''}", source, *definition)
+        number = len(self.user_gate_idents)
+        given = f"{name}__{number}" if is_offered(source) else f"g{number or ''}"
+        identifier = super().register_gate(given, source, *definition)
         self._first_of_name.setdefault(name, (source, identifier))
         return identifier
 

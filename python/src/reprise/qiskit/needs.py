@@ -9,20 +9,25 @@ from qiskit.circuit import CircuitError
 from .._wire import Json
 from ..queueing import Needs
 from ..views import Device
+from .natives import is_offered
 from .target import GATES, UNRESTRICTED
 
 _LISTED = frozenset(each.name for each in UNRESTRICTED.instructions)
 
 
 def needs_of(circuit: QuantumCircuit) -> Needs:
-    return {"qubits": circuit.num_qubits, "gates": sorted(_names(circuit) & _LISTED)}
+    return {"qubits": circuit.num_qubits, "gates": sorted(_names(circuit))}
 
 
 def _names(circuit: QuantumCircuit) -> set[str]:
-    """Those of its instructions, and of all that are inside its blocks and its own gates."""
-    names = set(circuit.count_ops())
-    if compound := names - GATES.keys() - {"barrier"}:
+    """Those that a device may list, of its instructions and of all that are inside its blocks and its own gates."""
+    counted = circuit.count_ops().keys()
+    names = set(counted & _LISTED)
+    if compound := counted - GATES.keys() - {"barrier"}:
         for operation in (each.operation for each in circuit.data if each.name in compound):
+            if is_offered(operation):
+                names.add(operation.name)
+                continue
             with suppress(CircuitError):  # A gate may have no definition while a loop's variable is unbound.
                 for inner in getattr(operation, "blocks", None) or [getattr(operation, "definition", None)]:
                     names |= _names(inner) if inner else set()

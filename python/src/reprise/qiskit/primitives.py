@@ -125,10 +125,11 @@ def _found(backend: RepriseBackend, job_id: str) -> PrimitiveJob:
     return PrimitiveJob([backend.retrieve_job(each) for each in job_id.split(_ID_SEPARATOR)])
 
 
-def _gathered(pubs: Iterable[_Planned]) -> tuple[list[Json], list[Command], list[Json]]:
+def _gathered(pubs: Iterable[_Planned], backend: RepriseBackend) -> tuple[list[Json], list[Command], list[Json]]:
     """Finishes with each pub before it takes the next, for which a generator may change its arrays."""
     plans, commands, metadata = [], [], []
     for pub, plan, of_pub in pubs:
+        backend._check_routing(pub.circuit)
         plan["shape"] = list(pub.shape)
         plan["metadata"]["circuit_metadata"] = plain_metadata(pub.circuit)
         plans.append(plan)
@@ -209,7 +210,8 @@ class Sampler(_Primitive, BaseSamplerV2):
 
     def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None, tags: Tags = ()) -> PrimitiveJob:
         coerced = (SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs)
-        plans, commands, metadata = _gathered(starmap(_plan_sampling, enumerate(coerced)))
+        with self.backend._exporting():
+            plans, commands, metadata = _gathered(starmap(_plan_sampling, enumerate(coerced)), self.backend)
         backends = self.backend._spread(self.devices)
         hands = zip(backends, dealt(commands, len(backends)), strict=True)
         return PrimitiveJob(self._start(hands, plans, stream=True, tags=tags), metadata)
@@ -269,8 +271,13 @@ class Estimator(_Primitive, BaseEstimatorV2):
         if planner.mitigates and self.backend._move:
             raise CannotRun("mitigation needs one device for all of an estimate's shots; use a backend without move")
         coerced = (EstimatorPub.coerce(pub, precision) for pub in pubs)
-        plans, commands, metadata = _gathered(self._plan(planner, n, pub) for n, pub in enumerate(coerced))
-        backends = self.backend._spread(self.devices, move=not planner.mitigates)
+        with self.backend._exporting():
+            planned = (self._plan(planner, n, pub) for n, pub in enumerate(coerced))
+            plans, commands, metadata = _gathered(planned, self.backend)
+        backend = self.backend
+        if planner.mitigates and not all(plan["physical"] for plan in plans):
+            backend = self._for_unplaced()
+        backends = backend._spread(self.devices, move=not planner.mitigates)
         if "twirls" in plans[0]:
             hands = dealt_by_point(commands, len(backends), [plan["twirls"] for plan in plans])
         else:
@@ -285,10 +292,18 @@ class Estimator(_Primitive, BaseEstimatorV2):
         job._calibration = self._calibration
         return job
 
+    def _for_unplaced(self) -> RepriseBackend:
+        """The backend on which circuits without a layout can be mitigated."""
+        if not self.backend._may_place_qubits():
+            return self.backend
+        if backend := self.backend._without_placing(self.devices if isinstance(self.devices, Sequence) else ()):
+            return backend
+        problem = "a circuit has no layout, so mitigation's circuits could get different qubits"
+        raise CannotRun(f"{problem}; transpile it for one device, or with an initial_layout")
+
     def _plan(self, planner: Planner, n: int, pub: EstimatorPub) -> _Planned:
-        if planner.mitigates and pub.circuit.layout is None and self.backend._may_place_qubits():
-            problem = f"circuit {pub.circuit.name!r} has no layout, so mitigation's circuits could get different qubits"
-            raise CannotRun(f"{problem}; transpile it for one device, or with an initial_layout")
+        if planner.mitigates and pub.circuit.layout is None:
+            self._for_unplaced()  # A refusal comes before the work of planning.
         plan, commands = planner.plan(n, pub)
         if planner.allows_routing and "twirls" in plan and self.backend._may_move_qubits(pub.circuit):
             plan["routed"] = True

@@ -6,11 +6,12 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
-from qiskit.circuit import BreakLoopOp, ContinueLoopOp, Gate, get_control_flow_name_mapping
+from qiskit.circuit import BreakLoopOp, ContinueLoopOp, Gate, Parameter, get_control_flow_name_mapping
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.transpiler import InstructionDurations, InstructionProperties, QubitProperties, Target
 
 from ..target import DeviceTarget, NativeInstruction, Qubit
+from .natives import is_own
 
 GATES = {name: gate for name, gate in get_standard_gate_name_mapping().items() if name != "global_phase"}
 _CONTROL_FLOW = get_control_flow_name_mapping() | {"break_loop": BreakLoopOp, "continue_loop": ContinueLoopOp}
@@ -46,7 +47,7 @@ class _Target(Target):
 
 
 def target_of(described: DeviceTarget, qubits: int) -> Target:
-    """Leaves out the instructions that Qiskit does not know."""
+    """A gate of the device's own is one without a definition. Other instructions that Qiskit lacks are left out."""
     timing = {name: getattr(described, name) or 1 for name in _TIMING}
     target = _Target(num_qubits=qubits, dt=described.dt or None, **timing)
     if len(described.qubits) >= qubits:
@@ -60,11 +61,15 @@ def target_of(described: DeviceTarget, qubits: int) -> Target:
         error = each.error if all_stated or each.qubits or each.name == "measure" else None
         known = each.seconds is not None or error is not None
         placed[each.name][each.qubits or None] = InstructionProperties(each.seconds, error) if known else None
+    own = {each.name: each for each in described.instructions if each.width}
     for name, properties in placed.items():
         if name in _CONTROL_FLOW:
             target.add_instruction(_CONTROL_FLOW[name], name=name)
         elif name in GATES:
             target.add_instruction(GATES[name], properties, name=name)
+        elif name in own:
+            angles = [Parameter(f"p{n}") for n in range(own[name].params)]
+            target.add_instruction(Gate(name, own[name].width, angles), properties)
     return target
 
 
@@ -81,7 +86,7 @@ def common_to(one: DeviceTarget, other: DeviceTarget) -> DeviceTarget | None:
 
 
 def describe(target: Target, shot_seconds: float = 0) -> DeviceTarget:
-    """Leaves out a backend's own instructions, and standard ones that it has only at fixed angles."""
+    """Leaves out gates that a backend has only at fixed angles, and instructions of its own that are not gates."""
     timing = {name: int(getattr(target, name)) for name in _TIMING}
     qubits = tuple(
         Qubit(_finite(each.t1), _finite(each.t2), _finite(each.frequency)) if each else Qubit()
@@ -93,12 +98,13 @@ def describe(target: Target, shot_seconds: float = 0) -> DeviceTarget:
 def _instructions(target: Target) -> Iterator[NativeInstruction]:
     for name in sorted(target.operation_names):
         operation = target.operation_from_name(name)
+        own = (operation.num_qubits, len(operation.params)) if is_own(name, operation) else ()
         if name in _CONTROL_FLOW or (name in GATES and isinstance(operation, type)):
             yield NativeInstruction(name)
-        elif name in GATES and not any(isinstance(angle, int | float) for angle in operation.params):
+        elif own or (name in GATES and not any(isinstance(angle, int | float) for angle in operation.params)):
             for qubits, properties in target[name].items():
                 seconds, error = (properties.duration, properties.error) if properties else (None, None)
-                yield NativeInstruction(name, tuple(qubits or ()), _finite(seconds), _finite(error))
+                yield NativeInstruction(name, tuple(qubits or ()), _finite(seconds), _finite(error), *own)
 
 
 def _finite(number: float | None) -> float | None:

@@ -20,6 +20,7 @@ from ..session import Command
 from .controls import as_meant
 from .export import command_of
 from .names import SLOT
+from .natives import is_offered
 
 Floats = NDArray[np.float64]
 
@@ -59,7 +60,7 @@ class Template:
 
     @classmethod
     def of(cls, circuit: QuantumCircuit, values: Floats) -> "Template | None":
-        """Returns None if each point must be bound, as when a parameter is in a block, a delay or a matrix."""
+        """Returns None if each point must be bound, as when a parameter is in a block, a matrix or a native gate."""
         if not circuit.num_parameters:
             return None
         try:
@@ -77,6 +78,8 @@ class Template:
                 self.circuit._append(each.replace(**placed))
             elif each.is_standard_gate():
                 self.circuit._append(each.replace(params=[self._slot(angle) for angle in each.params], **placed))
+            elif is_offered(each.operation):
+                raise ValueError("its definition would take the place of the device's own gate")
             else:
                 self._add(as_meant(each.operation).definition, **placed)
 

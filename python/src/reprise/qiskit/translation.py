@@ -25,12 +25,14 @@ from qiskit.transpiler import PassManager, Target, TranspilerError, generate_pre
 from .. import provider
 from .._wire import Json
 from .listing import circuit_of, fenced
+from .natives import Natives
 
 # A gate may need a swap for each qubit. So many take about as long as a process needs to start.
 _LONG_SWAPS = 100_000
 # Taking in a routed circuit keeps the lock too, for a few seconds at this size.
 _MAX_ROUTED_BYTES = 32 << 20
 _POLL_S = 0.05
+_SEED = 1
 
 
 @dataclass(frozen=True)
@@ -55,8 +57,18 @@ class Translation:
         return swaps > _LONG_SWAPS and bool(self.target.build_coupling_map())
 
     def here(self) -> QuantumCircuit:
-        circuit = circuit_of(self.listing | {"instructions": fenced(self.listing["instructions"])}, self.name)
-        options = {"target": self.target, **self.plugins}
+        listing = self.listing | {"instructions": fenced(self.listing["instructions"])}
+        natives = Natives(self.target)
+        try:
+            return self._translated(circuit_of(listing, self.name, natives))
+        except TranspilerError:
+            if not natives.are_used:
+                raise
+        # Qiskit cannot turn a device's own gate round, for one.
+        return self._translated(circuit_of(listing, self.name))
+
+    def _translated(self, circuit: QuantumCircuit) -> QuantumCircuit:
+        options = {"target": self.target, "seed_transpiler": _SEED, **self.plugins}
         passes = generate_preset_pass_manager(0, **options)
         if not self.target.build_coupling_map():
             return passes.run(circuit)

@@ -260,7 +260,9 @@ type ScriptFile struct {
 	// Only the script and its modules have it, until the texts have taken 1 MiB.
 	Text string `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
 	// What an output was saved from: "bytes", "text", "array" or "json".
-	Kind          string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`
+	// What the JSON lacks of the value, such as which keys were numbers and which lists tuples. Only the Python client reads it.
+	Form          string `protobuf:"bytes,105,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +335,13 @@ func (x *ScriptFile) GetText() string {
 func (x *ScriptFile) GetKind() string {
 	if x != nil {
 		return x.Kind
+	}
+	return ""
+}
+
+func (x *ScriptFile) GetForm() string {
+	if x != nil {
+		return x.Form
 	}
 	return ""
 }
@@ -717,7 +726,7 @@ const file_reprise_v1_script_proto_rawDesc = "" +
 	"\aemitted\x18\t \x03(\v2\x14.reprise.v1.VariableR\aemitted\x12\x1c\n" +
 	"\ttraceback\x18\n" +
 	" \x01(\tR\ttraceback\x120\n" +
-	"\aoutputs\x18\v \x03(\v2\x16.reprise.v1.ScriptFileR\aoutputs\"\x8a\x01\n" +
+	"\aoutputs\x18\v \x03(\v2\x16.reprise.v1.ScriptFileR\aoutputs\"\x9e\x01\n" +
 	"\n" +
 	"ScriptFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -725,7 +734,8 @@ const file_reprise_v1_script_proto_rawDesc = "" +
 	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x14\n" +
 	"\x05input\x18\x04 \x01(\bR\x05input\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12\x12\n" +
-	"\x04kind\x18\x06 \x01(\tR\x04kind\"N\n" +
+	"\x04kind\x18\x06 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04form\x18i \x01(\tR\x04form\"N\n" +
 	"\x12StartHelperRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\tR\x03map\x12\x14\n" +

@@ -1170,7 +1170,7 @@ type Job struct {
 	Mismatch *Mismatch `protobuf:"bytes,20,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// The project that the job named, once another has been its payer. The spec has the latest payer.
 	AskedProject string `protobuf:"bytes,21,opt,name=asked_project,json=askedProject,proto3" json:"asked_project,omitempty"`
-	// How many of the outcomes lent to a continuation were left when its parts ended. Since semantics 4.
+	// How many of the outcomes lent to a continuation were left when its parts ended. Since semantics 4. For a Python script, only GetJob sets it.
 	UnusedOutcomes uint32 `protobuf:"varint,22,opt,name=unused_outcomes,json=unusedOutcomes,proto3" json:"unused_outcomes,omitempty"`
 	// The jobs that its links led to when it started, in their order. Since semantics 4, like the next two.
 	Services    []uint64 `protobuf:"varint,70,rep,packed,name=services,proto3" json:"services,omitempty"`
@@ -1181,6 +1181,11 @@ type Job struct {
 	// It is "starting" if a part has not begun, since its lane is down, and "interrupted" if a Python script has died.
 	// It is "waiting" while the job waits for others, and "scheduled" for a schedule.
 	ShownState string `protobuf:"bytes,80,opt,name=shown_state,json=shownState,proto3" json:"shown_state,omitempty"`
+	// A Python script's log was too slow to read. So one that shows as running may be interrupted, and it may have more warnings and unused outcomes.
+	Unconfirmed bool `protobuf:"varint,105,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// What the owner of a Python script should know: files that it read and the record lacks, and files that its runner could not keep.
+	// Only GetJob sets it.
+	Warnings []string `protobuf:"bytes,106,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Set while a request of the job waits in the queue, wherever waiting_for is.
 	Queue *QueuePlace `protobuf:"bytes,95,opt,name=queue,proto3" json:"queue,omitempty"`
 	// How often its tags or its sharing have been changed. Since semantics 4, like the rest.
@@ -1423,6 +1428,20 @@ func (x *Job) GetShownState() string {
 		return x.ShownState
 	}
 	return ""
+}
+
+func (x *Job) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Job) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 func (x *Job) GetQueue() *QueuePlace {
@@ -2549,7 +2568,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xa4\v\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xe2\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -2581,7 +2600,9 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\fsubmitted_by\x18G \x01(\v2\x12.reprise.v1.AuthorR\vsubmittedBy\x125\n" +
 	"\fcancelled_by\x18H \x01(\v2\x12.reprise.v1.AuthorR\vcancelledBy\x12\x1f\n" +
 	"\vshown_state\x18P \x01(\tR\n" +
-	"shownState\x12,\n" +
+	"shownState\x12 \n" +
+	"\vunconfirmed\x18i \x01(\bR\vunconfirmed\x12\x1a\n" +
+	"\bwarnings\x18j \x03(\tR\bwarnings\x12,\n" +
 	"\x05queue\x18_ \x01(\v2\x16.reprise.v1.QueuePlaceR\x05queue\x12\x1a\n" +
 	"\brevision\x18x \x01(\x04R\brevision\x12/\n" +
 	"\adevices\x18y \x03(\v2\x15.reprise.v1.DeviceUseR\adevices\x12'\n" +

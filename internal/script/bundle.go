@@ -151,6 +151,9 @@ func (b *Bundle) addModule(name string) error {
 		return err
 	}
 	source, err := os.ReadFile(from)
+	if err == nil && name == b.Manifest.Main {
+		err = CheckSource(name, source)
+	}
 	for _, statement := range imports.FindAllString(string(source), -1) {
 		words := append(word.FindAllString(statement, -1), "__init__")
 		// A relative import may start from any folder above the file.

@@ -168,7 +168,7 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 		return w, s.doWithout(ctx, id, err)
 	}
 	if h.differs(w.Record) {
-		s.host.options.note("Helper job %d is of no use, as variables that the mapped function reads have other values there. Get such values from a step.", id)
+		s.host.options.note("Helper job %d is of no use, as the script's files, or variables that the mapped function reads, differ there, or it has no sandbox. Get such values from a step.", id)
 		return w, nil
 	}
 	w.steps, w.lines = newPlayback(w.Entries).entries, linesWithin(w.Output)
@@ -240,8 +240,14 @@ func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err
 	for _, again := range requests {
 		if answer, err = s.host.answer(ctx, again); err != nil {
 			return nil, err
+		} else if again.Op == record.OpSave && len(answer) > 0 { // It was refused, which the call must get to know.
+			return nil, nil
 		}
-		asked.File = again.File
+		if asked.File = again.File; again.Op == record.OpResult {
+			if err := s.host.hear(again); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return answer, nil
 }
@@ -257,7 +263,7 @@ func (s *helpers) fill(ctx context.Context, from *record.Record, e *record.Entry
 		err = json.Unmarshal(asked.Body, &emitted)
 		asked.Name, asked.Body = emitted.Name, emitted.Value
 	case record.OpSave:
-		asked.Name, asked.Body = e.File.Name, encode(e.File.Kind)
+		asked.Name, asked.Body, asked.Form = e.File.Name, encode(e.File.Kind), e.File.Form
 	}
 	if err != nil || !json.Valid(asked.Body) {
 		return errors.New("a helper's record cannot be understood")

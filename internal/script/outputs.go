@@ -120,7 +120,8 @@ func (h *host) takeFile(ctx context.Context, asked *request) (refused []byte, _ 
 	if err := asked.hashFile(ctx); err != nil || asked.Op == record.OpStep {
 		return nil, err
 	}
-	if asked.File.Name = asked.Name; !fs.ValidPath(asked.Name) || max(len(asked.Name), len(asked.Body)) > maxNameBytes || json.Unmarshal(asked.Body, &asked.File.Kind) != nil {
+	asked.File.Name, asked.File.Form = asked.Name, asked.Form
+	if !fs.ValidPath(asked.Name) || len(asked.Form) > record.MaxFormBytes || max(len(asked.Name), len(asked.Body)) > maxNameBytes || json.Unmarshal(asked.Body, &asked.File.Kind) != nil {
 		return nil, errBadFile
 	}
 	if !h.outputs.add(*asked.File) {

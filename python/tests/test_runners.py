@@ -419,7 +419,7 @@ def scaled(n):
         time.sleep(0.05)
     return n * SCALE
 
-print(reprise.map(scaled, [1, 2, 3, 4], shares=2))
+print(reprise.map(scaled, [1, 2, 3, 4], shares=2, anywhere=True))
 """
 
 
@@ -447,7 +447,7 @@ def work(n):
         time.sleep(0.05)
     return n
 
-print(reprise.map(work, [0, 1], shares=2))
+print(reprise.map(work, [0, 1], shares=2, anywhere=True))
 """
 
 
@@ -466,6 +466,57 @@ def test_a_script_stops_waiting_for_a_helper_that_is_cancelled(grid, runner, tmp
             assert script.communicate(timeout=PATIENCE_S)[0].splitlines() == ["working on 0", "working on 1", "[0, 1]"]
         finally:
             script.kill()
+
+
+# The script's first call waits until the helper has ended. Only compiled code reads the file.
+UNSEEN = """
+import ctypes, os, sys, time, reprise
+with open("scale", "w") as file:
+    file.write(os.urandom(8).hex() if sys.argv[1] == "differs" else "the same")
+sys.here = os.urandom(8).hex()
+
+def work(n):
+    libc, text = ctypes.CDLL(None), ctypes.create_string_buffer(20)
+    libc.read(libc.open(b"scale", 0), text, 20)
+    reprise.set_result(n)
+    reprise.save("last", {n: (n,)})
+    while n == 0 and libc.access(b"GO", 0):
+        time.sleep(0.05)
+    return text.value.decode(), sys.here
+
+found = reprise.map(work, range(2), shares=2)
+print([text == open("scale").read() for text, _ in found], [here == sys.here for _, here in found])
+"""
+
+
+@pytest.mark.parametrize("scale", ["is the same", "differs"])
+def test_a_helpers_call_counts_in_full_and_only_if_it_had_the_scripts_files(grid, submit, tmp_path, scale):
+    shown = grid.folder.parent / f"go {scale}"
+    job = submit(UNSEEN.replace("GO", str(shown)), scale)
+    helper_of(grid, job).wait(PATIENCE_S)
+    shown.touch()
+    assert (job.result(PATIENCE_S), dict(job.outputs)["last"]) == (1, {1: (1,)})
+    assert job.output().splitlines()[0] == f"[True, True] [True, {scale == 'differs'}]"
+
+
+def test_a_map_outside_a_sandbox_gets_no_helpers_unasked(grid, runner, tmp_path):
+    (tmp_path / "alone.py").write_text("import reprise\nprint(reprise.map(abs, [-1, -2]))")
+    done = subprocess.run([grid.binary, "run", "alone.py"], cwd=tmp_path, env=grid.environment, capture_output=True)
+    assert done.stdout == b"[1, 2]\n" and b"gets no helpers, as compiled code" in done.stderr
+
+
+def test_an_item_of_any_length_reaches_its_script(grid, submit, tmp_path):
+    (tmp_path / "count.py").write_text("import reprise, sys\nreprise.set_result(sys.argv[-1].split('=')[-1])")
+    texts = ["x q[0]; é\n" * 20_000, "a\0b"]
+    array = grid.operator.map(tmp_path / "count.py", [{"circuit": text} for text in texts], await_runner=True)
+    assert array.results(timeout=PATIENCE_S) == texts
+
+
+@pytest.mark.parametrize(("verb", "name"), [("run", "a.ipynb"), ("submit", "a.ipynb"), ("submit", "a")])
+def test_a_notebook_is_refused(grid, tmp_path, verb, name):
+    (tmp_path / name).write_text(json.dumps({"cells": [], "metadata": {}, "nbformat": 4}))
+    done = subprocess.run([grid.binary, verb, name], cwd=tmp_path, env=grid.environment, capture_output=True)
+    assert (done.returncode, done.stdout) == (1, b"") and b"nbconvert" in done.stderr
 
 
 POINT = """

@@ -1,7 +1,10 @@
 """A job has the last value that its script saved under each name, and all of it."""
 
+import array
 import io
+import json
 import math
+import random
 import tempfile
 
 import numpy as np
@@ -74,3 +77,40 @@ def test_two_files_do_not_become_one_output(tmp_path, monkeypatch):
     reprise.save(tmp_path / "a/twice.csv")
     with pytest.raises(ValueError, match="would replace"):
         reprise.save("../b/twice.csv")
+
+
+BEYOND_JSON = """[
+    {0: 510, 1.5: (), None: [(1, [2]), 3], True: {"0": 1}, float("inf"): 10**30},
+    [(n, {n: "NaN"}) for n in range(50_000)],
+    {"a": np.eye(2, dtype="f4"), "b": np.zeros((0, 3), "u1"), "c": np.array(["x", "yz"]), "d": np.array(2)},
+    (array.array("d", [1]), float("nan"), np.array([np.inf])),
+]"""
+
+
+def test_a_value_keeps_what_json_has_no_words_for(scripts, client, tmp_path):
+    run = scripts.run(f"import array, numpy as np\nfor n, each in enumerate({BEYOND_JSON}): reprise.save(str(n), each)")
+    outputs = client.job(run.job).outputs
+    assert list(map(repr, outputs.values())) == list(map(repr, eval(BEYOND_JSON, {"array": array, "np": np})))
+    assert json.loads(outputs.download("0", tmp_path / "plain").read_text())["0"] == 510
+
+
+@pytest.mark.parametrize(
+    "value",
+    [{1}, {(1, 2): 3}, [1j], [b"x"], [np.datetime64(1, "ns")], random.Random(1).choices([(), []], k=100_000)],
+    ids=["set", "tuple as key", "complex", "bytes", "time", "mixed"],
+)
+def test_a_value_that_would_come_back_as_another_is_refused(tmp_path, monkeypatch, value):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises((TypeError, ValueError)):
+        reprise.save("value", value)
+    assert not list(tmp_path.iterdir())
+
+
+def test_no_entry_of_an_emitted_dict_or_a_result_is_lost(scripts):
+    run = scripts.run("""
+        for call in reprise.set_result, lambda value: reprise.emit("counts", value):
+            try: call([{1: "a", "1": "b"}])
+            except ValueError: print("refused")
+        reprise.emit("counts", {0: (510,)})
+    """)
+    assert (run.lines, run.report["result"]) == (["refused"] * 2, {"counts": {"0": [510]}})

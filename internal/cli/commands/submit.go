@@ -158,6 +158,8 @@ func (o *submitOptions) request(command *cobra.Command, path string) (*reprisev1
 	source, err := readText(command, path)
 	if err != nil {
 		return nil, err
+	} else if err := script.CheckSource(path, []byte(source)); err != nil {
+		return nil, err
 	}
 	if o.spec.ArgsJson, err = o.arguments(command); err != nil {
 		return nil, err

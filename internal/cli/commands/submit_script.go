@@ -46,7 +46,10 @@ func (o *hostingOptions) addTo(command *cobra.Command) {
 	command.Flags().AddFlagSet(o.flags)
 }
 
-func isScript(path string) bool { return strings.EqualFold(filepath.Ext(path), ".py") }
+// isScript is true of a notebook too, which is then told how to become one.
+func isScript(path string) bool {
+	return slices.Contains([]string{".py", ".ipynb"}, strings.ToLower(filepath.Ext(path)))
+}
 
 func (o *hostingOptions) checkArguments(command *cobra.Command, args []string) (err error) {
 	python := len(args) > 0 && isScript(args[0])

@@ -24,6 +24,12 @@ const launcher = `import sys
 if sys.version_info < (3, 11):
     sys.exit("reprise: a script needs Python 3.11 or later, and this is %s; name another with --python" % sys.version.split()[0])
 
+import json, os
+
+if "REPRISE_SCRIPT_ARGUMENTS" in os.environ:
+    with open(os.environ.pop("REPRISE_SCRIPT_ARGUMENTS"), "rb") as arguments:
+        sys.argv += json.load(arguments)
+
 from reprise._script.main import main
 
 main()

@@ -52,7 +52,7 @@ func (s *Summary) Script() *reprisev1.Script {
 }
 
 func (f File) listed() *reprisev1.ScriptFile {
-	return &reprisev1.ScriptFile{Name: cut(f.Name), Size: uint64(max(f.Size, 0)), Sha256: cut(f.SHA256), Input: f.Input, Kind: cut(f.Kind)}
+	return &reprisev1.ScriptFile{Name: cut(f.Name), Size: uint64(max(f.Size, 0)), Sha256: cut(f.SHA256), Input: f.Input, Kind: cut(f.Kind), Form: cut(f.Form)}
 }
 
 // AddSources gives a summary the texts of the script and its modules. It passes over any that cannot be fetched, as they may still be on their way.

@@ -1,6 +1,7 @@
 """Submits a Python script by way of the reprise command, which alone knows how to pack one."""
 
 import dataclasses
+import errno
 import json
 import os
 import subprocess
@@ -105,6 +106,8 @@ def submit_script(
                 [*command, "--", *map(str, args)], input=items, capture_output=True, encoding="utf-8", check=False
             )
         except OSError as error:
+            if error.errno == errno.E2BIG:
+                raise ValueError("the arguments are too long for a command line; put them in an input file") from error
             advice = "put it on the PATH, or name it in REPRISE_BINARY"
             raise RepriseError(f"submitting a script needs the reprise command ({error}); {advice}") from error
     if not (job := json.loads(done.stdout or "{}").get("job")):

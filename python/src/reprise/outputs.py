@@ -2,7 +2,6 @@
 
 import gc
 import io
-import json
 import os
 import shutil
 import sys
@@ -13,58 +12,33 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
+from ._forms import check_bare, form_of, restored
 from ._script.versions import descriptors_of
 from ._wire import Json, decode_payload, encode_json
 
 
-def write_value(value: Any, file: IO[bytes], *, whole: bool = True) -> str:
-    """Returns the kind by which the file is read back. A value that must be ``whole`` is otherwise refused."""
+def write_value(value: Any, file: IO[bytes], *, whole: bool = True) -> tuple[str, str]:
+    """Returns the kind and form by which it is read back. A value that must be ``whole`` is otherwise refused."""
     numpy = sys.modules.get("numpy")
     if numpy and isinstance(value, numpy.ndarray):
         if whole:
-            _check_bare(value)
+            check_bare(value)
         numpy.save(file, value, allow_pickle=False)
-        return "array"
+        return "array", ""
     if isinstance(value, str):
         file.write(value.encode())
-        return "text"
+        return "text", ""
     if isinstance(value, bytes | bytearray | memoryview):
         file.write(value)
     elif isinstance(value, os.PathLike):
         with Path(value).open("rb") as source:
             shutil.copyfileobj(source, file)
     elif hasattr(value, "read"):
-        return _copy_whole(value, file)
+        return _copy_whole(value, file), ""
     else:
-        text = encode_json(value, allow_nan=True)
-        if whole:
-            _check_json(value)
-        file.write(text.encode())
-        return "json"
-    return "bytes"
-
-
-def _check_bare(value: Any) -> None:
-    """Refuses what has more to it than its numbers, such as a mask, an index or a unit."""
-    kind = type(value)
-    if kind.__module__.partition(".")[0] not in ("numpy", "array", "builtins") or hasattr(value, "mask"):
-        ways = (
-            "its filled() and its mask" if hasattr(value, "filled") else "plain arrays, or a file that it has written"
-        )
-        raise TypeError(f"only the numbers of a {kind.__name__} would be saved; save {ways}")
-
-
-def _check_json(value: Any) -> None:
-    if isinstance(value, dict):
-        if len(json.loads(json.dumps(dict.fromkeys(value)))) < len(value):
-            raise ValueError("two keys of a dict would be saved as the same text; make them all strings")
-        value = list(value.values())
-    if isinstance(value, list | tuple):
-        for each in value:
-            if not isinstance(each, int | float | str):
-                _check_json(each)
-    elif hasattr(value, "tolist"):
-        _check_bare(value)
+        file.write(encode_json(value, allow_nan=True).encode())
+        return "json", form_of(value) if whole else ""
+    return "bytes", ""
 
 
 def _copy_whole(source: Any, file: IO[bytes]) -> str:
@@ -126,7 +100,7 @@ class Outputs(Mapping[str, Any]):
     """Gives each value that a script saved, by its name. Each look-up fetches the file, and checks its hash."""
 
     def __init__(self, listed: list[Json], fetch: Callable[[str, IO[bytes]], None]) -> None:
-        self._fetch = fetch
+        self._fetch, self._forms = fetch, {each["name"]: each.get("form", "") for each in listed}
         self.files = {
             each["name"]: SavedFile(each["name"], int(each.get("size", 0)), each["sha256"], each.get("kind", "bytes"))
             for each in listed
@@ -156,7 +130,7 @@ class Outputs(Mapping[str, Any]):
             case "text":
                 return content.getvalue().decode()
             case "json":
-                return decode_payload({"json": content.getvalue().decode()})
+                return restored(decode_payload({"json": content.getvalue().decode()}), self._forms[name])
         return content.getvalue()
 
     # overwrite saves removing the old file. Off, so that a mistyped name destroys nothing: set it to refresh a file on

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from itertools import pairwise
 from typing import Any
 
-from . import copies, format2, generators, host, steps
+from . import copies, format2, generators, host, sandbox, steps
 from .output import printing_as
 from .reach import Reach
 
@@ -72,7 +72,7 @@ class _Map:
             generators.move_on(each)
 
 
-def run(function: Callable[..., Any], calls: _Calls, shares: int) -> list[Any]:
+def run(function: Callable[..., Any], calls: _Calls, shares: int, *, anywhere: bool) -> list[Any]:
     name, shares = host.strand().child(_MAPPED), max(min(shares, len(calls)), 1)
     parts = [range(start, end) for start, end in pairwise(len(calls) * n // shares for n in range(shares + 1))]
 
@@ -90,6 +90,12 @@ def run(function: Callable[..., Any], calls: _Calls, shares: int) -> list[Any]:
     if host.FORMAT < 3:  # It cannot show that a helper's work is the same.
         return compute(call_in_format2, *range(shares))
     whole = _Map(function, calls)
+    if not anywhere and not host.SETTING["isolated"]:
+        whole.obstacle = (
+            whole.obstacle or "compiled code could read other files there; anywhere=True says that none does"
+        )
+    elif not anywhere and shares > 1:
+        whole.reads = host.digest(whole.reads + sandbox.files()).hex()
     if whole.obstacle and shares > 1:
         host.tell("note", name=f"The map at {host.line()} gets no helpers, as {whole.obstacle}.")
     sizes = [] if whole.obstacle else [len(part) for part in parts]

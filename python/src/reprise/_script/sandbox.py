@@ -1,0 +1,40 @@
+"""Sums up what compiled code can read in a runner's sandbox, beyond the system, Python and the linked inputs."""
+
+import hashlib
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+
+from . import contents, host
+
+# As temporary in internal/script/process.
+_SCRATCH = ("/tmp", "/dev/shm")
+
+
+@lru_cache(1 << 16)
+def _content(path: Path, *_version: int) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def _within(top: Path, *, hidden: bool) -> Iterator[tuple[str, str]]:
+    device = top.stat().st_dev
+    for folder, folders, names in os.walk(top):
+        folders[:] = [
+            each
+            for each in folders
+            if each != "__pycache__" and (hidden or each[0] != ".") and Path(folder, each).lstat().st_dev == device
+        ]
+        for path in (Path(folder, each) for each in names):
+            with suppress(OSError):
+                if stat.S_ISREG((it := path.lstat()).st_mode):
+                    yield str(path.relative_to(top)), _content(path, it.st_ino, it.st_size, it.st_ctime_ns)
+
+
+def files() -> str:
+    """Leaves out the hidden folders of /tmp, which is the home in which libraries keep their caches."""
+    found = [sorted(_within(Path(each), hidden=each not in _SCRATCH)) for each in (contents.homes[0], *_SCRATCH)]
+    return host.digest(ascii(found)).hex()

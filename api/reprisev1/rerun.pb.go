@@ -47,6 +47,7 @@ type Command struct {
 	// The device's settings or calibration, if its provider reported them.
 	Settings *Payload `protobuf:"bytes,14,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The job whose device produced the outcome, if that is another, and the command's id there.
+	// What a Python script borrows has the job that it continues, and no ids or reservation.
 	BorrowedJob     uint64 `protobuf:"varint,15,opt,name=borrowed_job,json=borrowedJob,proto3" json:"borrowed_job,omitempty"`
 	BorrowedCommand uint64 `protobuf:"varint,16,opt,name=borrowed_command,json=borrowedCommand,proto3" json:"borrowed_command,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -100,7 +100,7 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	}
 	err = a.store(ctx, asked, answer)
 	if refused := RefusalOf(err); refused != nil {
-		answer = refusal(refused.Code(), "%s", refused.Message())
+		answer, err = refusal(refused.Code(), "%s", refused.Message()), nil
 		entry.Answer, entry.AnswerFile, entry.File = string(answer), nil, nil
 	} else if err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	last.Log = append(last.Log, [2]any{record.EntryName, entry})
 	a.link.post(effects...)
 	a.playback.weight.Add(entry.Weight())
-	if a.options.Hosted.Progress != nil {
+	if a.options.Hosted.Progress != nil && entry.Strand != keptStrand { // A script that only crashes must come to fail.
 		a.options.Hosted.Progress()
 	}
 	if entry.Output() != nil { // The job has an output only once its log names it.
@@ -150,7 +150,9 @@ func (a *actor) takeBorrowed(asked *request, replies []message) {
 		a.batches.open(asked.Tag())
 	}
 	for _, m := range replies {
-		a.batches.add(asked.Tag(), string(m.Borrowed))
+		if m.Borrowed != nil {
+			a.batches.add(asked.Tag(), string(m.Borrowed))
+		}
 	}
 }
 

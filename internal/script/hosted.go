@@ -30,6 +30,8 @@ type Hosted struct {
 	// Once the script has run for TimeLeft, its job fails with the Verdict. With none left, the script is not started.
 	TimeLeft time.Duration
 	Verdict  process.Exceeded
+	// LastTry says that the job fails if this turn crashes without getting further.
+	LastTry bool
 	// Progress is called for each answer that the record gains.
 	Progress func()
 }

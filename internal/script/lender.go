@@ -3,6 +3,7 @@ package script
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -28,8 +29,8 @@ type lender struct {
 	threads map[string]string
 	// changed has the sessions that the old job did not open alike, and busy those that have had a batch which was not borrowed.
 	changed, busy map[int64]bool
-	// lent has the tags of the batches that were borrowed.
-	lent map[int64]bool
+	// lent has the tags of the batches that were borrowed, and used also of those that were in part.
+	lent, used map[int64]bool
 }
 
 // newLender reads the old job. own are the entries that the continuation has already.
@@ -50,7 +51,7 @@ func lenderOf(r *record.Record, own []record.Entry) *lender {
 	l := &lender{
 		record: r, entries: old.entries, oldWorkers: old.workers, workers: workersSessions{}, fatal: fatalAnswers(r),
 		parted: map[string]bool{}, threads: map[string]string{},
-		changed: map[int64]bool{}, busy: map[int64]bool{}, lent: map[int64]bool{},
+		changed: map[int64]bool{}, busy: map[int64]bool{}, lent: map[int64]bool{}, used: map[int64]bool{},
 	}
 	for i := range own {
 		e := &own[i]
@@ -95,6 +96,9 @@ func (l *lender) note(e *record.Entry, borrowed bool) {
 	} else if e.Op == record.OpSubmit && !borrowed {
 		l.busy[e.Session] = true
 	}
+	if borrowed || e.PartlyBorrowed {
+		l.used[e.Tag()] = true
+	}
 	if borrowed {
 		l.lent[e.Tag()] = true
 	} else if e.Op != record.OpStep && (!l.same(e) || !ownOps[e.Op] && e.Op != record.OpSubmit && !l.fatal[e.Place] && l.entries[e.Place].File == nil) {
@@ -129,7 +133,7 @@ func (l *lender) lend(asked *request) (old *record.Entry, replies []message, len
 		if !b.complete {
 			return nil, nil, false
 		}
-		replies = givenAgain(asked, b.replies)
+		replies = givenAgain(asked, asked.Many, b.replies)
 	}
 	return old, replies, true
 }
@@ -144,11 +148,37 @@ func (l *lender) lendPart(asked *request) ([]message, error) {
 	if l.parted[l.thread(asked.Strand)] {
 		return nil, nil
 	}
+	whole := slices.Clone(asked.Many)
 	kept, err := salvage(l.record.Replies[asked.Tag()], asked.Many)
-	return givenAgain(asked, kept), err
+	if len(kept) == 0 {
+		return nil, err
+	}
+	asked.PartlyBorrowed, l.used[asked.Tag()] = true, true
+	return givenAgain(asked, whole, kept), err
 }
 
-func givenAgain(asked *request, replies []string) (messages []message) {
+// unused counts the old job's results that have not been lent.
+func (l *lender) unused() (outcomes uint32) {
+	if l == nil {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for tag, replies := range l.record.Replies {
+		for _, text := range replies {
+			var r record.Reply
+			if !l.used[tag] && json.Unmarshal([]byte(text), &r) == nil && r.Total > 0 && r.Error == "" {
+				outcomes++
+			}
+		}
+	}
+	return outcomes
+}
+
+func givenAgain(asked *request, requests []json.RawMessage, replies []string) (messages []message) {
+	for _, request := range requests {
+		messages = append(messages, message{Asked: request, tag: asked.Tag()})
+	}
 	for _, reply := range replies {
 		messages = append(messages, message{Session: asked.Session, Key: asked.Key, Borrowed: []byte(reply), tag: asked.Tag()})
 	}

@@ -23,7 +23,8 @@ const (
 	doorTag = -1
 )
 
-// message is what script.star takes. That file says what each field does.
+// message is what script.star takes. That file says what each field does, but for Asked:
+// it passes over such a request, which comes before its borrowed replies for those who list the job's commands.
 type message struct {
 	Begin     bool            `json:"begin,omitempty"`
 	Turn      uint32          `json:"turn,omitempty"`
@@ -33,6 +34,7 @@ type message struct {
 	Key       int             `json:"key,omitempty"`
 	Request   json.RawMessage `json:"request,omitempty"`
 	Borrowed  json.RawMessage `json:"borrowed,omitempty"`
+	Asked     json.RawMessage `json:"asked,omitempty"`
 	More      bool            `json:"more,omitempty"`
 	Interrupt string          `json:"interrupt,omitempty"`
 	End       *ending         `json:"end,omitempty"`

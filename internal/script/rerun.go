@@ -88,6 +88,9 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	})
 	h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs
 	end, err := h.run(ctx, python, &b.Manifest, at)
+	if err == nil && r.Manifest.Hosted {
+		_, err = h.keepFiles(ctx, b.Manifest.Files, at.working)
+	}
 	outcome := h.outcome
 	outcome.Output, outcome.Saved, outcome.folder = output, map[string]record.File{}, at.folder
 	for name, e := range h.lastSaved {

@@ -29,8 +29,11 @@ func (h *host) holdsBack(ctx context.Context, asked *request) (bool, error) {
 	return true, err
 }
 
-// release drops the copies.
+// release drops the copies, and a sandbox's folder.
 func (h *host) release() {
+	if h.folder != nil {
+		_ = h.folder.Close() // It was only read.
+	}
 	for _, kept := range h.heldBack.Range {
 		kept.(*request).closeFile()
 	}

@@ -62,7 +62,7 @@ def nothing_verified(client: reprise.Client) -> Iterator[None]:
 
 
 class Cluster:
-    def __init__(self, binary: Path, folder: Path, runners: int = 0, archive: str = "") -> None:
+    def __init__(self, binary: Path, folder: Path, runners: int = 0, archive: str = "", settings: str = "") -> None:
         self.binary, self.folder = binary, folder
         self.config_path = folder / "client.json"
         self.environment = os.environ | {
@@ -81,8 +81,8 @@ class Cluster:
         finally:
             self.cli("down", "--dir", folder)
         # Every test then runs on a configuration as Notepad would save it.
-        settings = folder / "reprise.toml"
-        settings.write_text(settings.read_text(encoding="utf-8"), encoding="utf-8-sig", newline="\r\n")
+        path = folder / "reprise.toml"
+        path.write_text(settings + path.read_text(encoding="utf-8"), encoding="utf-8-sig", newline="\r\n")
         self.config = reprise.Config.load(self.config_path)
         self.operator = reprise.connect(self.config)
         self._processes: dict[str, subprocess.Popen[bytes]] = {}

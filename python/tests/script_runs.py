@@ -8,7 +8,7 @@ import textwrap
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, eventually
 
 # A script dies at each `crash(name)` once, but not in a sandbox, which shows it no notes.
 PRELUDE = """\
@@ -88,4 +88,10 @@ def printed(client, job: int) -> list[str]:
 def angles(client, job: int) -> list[float]:
     """The angle of each command for which a device gave an ended job a result."""
     printed(client, job)  # Its whole log is then verified.
-    return sorted(each.request["inputs"]["theta"] for each in client.job(job).commands() if not each.error)
+    own = (each for each in client.job(job).commands() if not each.borrowed_job)
+    return sorted(each.request["inputs"]["theta"] for each in own if not each.error)
+
+
+def confirmed(job):
+    """A script's status, with all that its log tells."""
+    return eventually(lambda: not (status := job.status()).unconfirmed and status)

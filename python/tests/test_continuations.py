@@ -7,7 +7,7 @@ from contextlib import chdir
 import pytest
 from cluster import eventually
 from programs import SPELL
-from script_runs import angles, job_of, printed
+from script_runs import angles, confirmed, job_of, printed
 from test_sweeps import paid, slow  # noqa: F401
 
 # ruff: noqa: F811
@@ -80,6 +80,25 @@ def test_finished_rows_and_commands_of_unfinished_batches_are_borrowed(client, a
     held = [each for each in log[passed_on[-1] :] if each.kind == "delivery" and each.epoch < log[-1].epoch]
     assert sum(each.fields["kind"] == "result" for each in held) <= 2  # Each session may be in the middle of one.
     assert all(each.streamed for each in continued.commands())
+
+
+def test_a_continuation_lists_what_it_borrowed_and_counts_what_it_left(cluster, client, scripts, go_on, user, tmp_path):
+    source = """
+        import sys
+        session = client.session("alpha/q0")
+        for n in sys.argv[1]:
+            session.submit([reprise.Command(RABI, {"theta": int(n) + half}) for half in (0, 0.5)]).result()
+    """
+    first = client.job(scripts.run(source, "--", "123").job)
+    for numbers, borrowed in ("123", 6), ("14", 2), ("4", 0):
+        continued = go_on(first.id, "--", numbers)
+        assert confirmed(continued).unused_outcomes == 6 - borrowed
+        listed = list(continued.commands())
+        assert [each.request["inputs"]["theta"] for each in listed] == [int(n) + x for n in numbers for x in (0, 0.5)]
+        lent = [(each.borrowed_job, each.device, each.value, each.settings) for each in listed if each.borrowed_job]
+        assert lent == [(first.id, each.device, each.value, each.settings) for each in first.commands()][:borrowed]
+        cluster.cli("export", continued.id, "--as", user, "--out", tmp_path / numbers)
+        assert cluster.cli("commands", tmp_path / numbers) == cluster.cli("commands", continued.id, "--as", user)
 
 
 def test_a_session_with_other_needs_borrows_nothing(scripts, go_on):

@@ -18,7 +18,7 @@ def spelt(rows) -> list:
 
 def paid(job: reprise.Job) -> int:
     """The shots of all the rows that devices gave a job."""
-    return sum(row["shots"] for command in job.commands() for row in command.streamed)
+    return sum(row["shots"] for command in job.commands() if not command.borrowed_job for row in command.streamed)
 
 
 @pytest.fixture

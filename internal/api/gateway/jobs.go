@@ -97,7 +97,7 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 		job = proto.CloneOf(job)
 		job.Behind = g.behind(ctx, job)
 	}
-	return respond(&reprisev1.GetJobResponse{Job: g.showState(ctx, job)}, err)
+	return respond(&reprisev1.GetJobResponse{Job: g.withNotices(ctx, g.showState(ctx, job))}, err)
 }
 
 // change applies a control input to a job that the caller controls, and returns the job afterwards.

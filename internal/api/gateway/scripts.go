@@ -1,15 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -25,7 +26,7 @@ const (
 	longestLook = 5 * time.Minute
 )
 
-// scriptStates remembers how far each running job's log has been searched for its script's state, which the grid does not know.
+// scriptStates remembers how far each job's log has been searched for its script's state and notices, which the grid does not know.
 type scriptStates struct {
 	known *lru.Cache[uint64, scriptState]
 	looks singleflight.Group
@@ -33,8 +34,12 @@ type scriptStates struct {
 
 type scriptState struct {
 	record.State
-	through  model.Epoch
-	noScript bool
+	warnings       []string
+	unusedOutcomes uint32
+	through        model.Epoch
+	// trueAt is the last time at which the log is known to have had no more. endedAt is the job's, if the look went that far.
+	trueAt, endedAt time.Time
+	noScript        bool
 }
 
 func newScriptStates() *scriptStates {
@@ -51,55 +56,114 @@ func (s *scriptStates) mayHave(job *reprisev1.Job) bool {
 	return !last.noScript
 }
 
-// interruption says what a running job waits for if its script has died, and otherwise returns "". If the log is slow to read, it goes by the last look.
-func (g *Gateway) interruption(ctx context.Context, job *reprisev1.Job) string {
-	select {
-	case <-g.scripts.looks.DoChan(strconv.FormatUint(job.Id, 10), func() (any, error) { return nil, g.lookAtScript(ctx, job.Id) }):
-	case <-ctx.Done():
-	}
+// scriptState returns the last look at a job's log, and whether that is confirmed. It is not if the log is slow to read.
+func (g *Gateway) scriptState(ctx context.Context, job *reprisev1.Job) (_ scriptState, confirmed bool) {
+	asked := time.Now()
 	last, _ := g.scripts.known.Get(job.Id)
-	if last.State.State != record.Interrupted {
+	if !last.isThrough(job) {
+		select {
+		case look := <-g.scripts.looks.DoChan(fmt.Sprint(job.Id, job.EndEpoch), func() (any, error) { return g.lookAtScript(ctx, job) }):
+			if look.Err == nil {
+				last = look.Val.(scriptState)
+			}
+		case <-ctx.Done():
+		}
+	}
+	return last, last.noScript || last.isThrough(job) || !final(job) && asked.Sub(last.trueAt) < stateWait
+}
+
+// isThrough reports whether the look was at all of a job that has ended.
+func (s *scriptState) isThrough(job *reprisev1.Job) bool {
+	return final(job) && s.endedAt.Equal(job.EndedAt.AsTime())
+}
+
+// interruption says what a running job waits for if its script has died, and otherwise returns "".
+func (s *scriptState) interruption(job uint64) string {
+	if s.State.State != record.Interrupted {
 		return ""
 	}
-	why, _, _ := strings.Cut(last.Why, "\n")
-	return fmt.Sprintf("`reprise run --resume %d`, since %s", job.Id, why)
+	why, _, _ := strings.Cut(s.Why, "\n")
+	return fmt.Sprintf("`reprise run --resume %d`, since %s", job, why)
+}
+
+// withNotices adds what only a script's log tells. For a running job, showState has just looked at that.
+func (g *Gateway) withNotices(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {
+	m := record.ManifestOf(job.GetSpec())
+	if m == nil || m.Helps != nil || job.Expired || mustHaveRun(job) != nil {
+		return job
+	}
+	job = proto.CloneOf(job)
+	last, _ := g.scripts.known.Get(job.Id)
+	if final(job) {
+		ctx, cancel := context.WithTimeout(ctx, stateWait)
+		defer cancel()
+		var confirmed bool
+		last, confirmed = g.scriptState(ctx, job)
+		job.Unconfirmed = !confirmed
+	}
+	job.Warnings, job.UnusedOutcomes = last.warnings, last.unusedOutcomes
+	return job
 }
 
 // lookAtScript may outlast the request whose access was checked, so it asks in nobody's name.
-func (g *Gateway) lookAtScript(ctx context.Context, id uint64) error {
+func (g *Gateway) lookAtScript(ctx context.Context, job *reprisev1.Job) (last scriptState, _ error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestLook)
 	defer cancel()
-	present, err := g.uplink.Query(ctx, &journalpb.Query{})
-	if err != nil {
-		return err
+	began, wanted, patience := time.Now(), model.Epoch(job.EndEpoch), longestLook
+	if !final(job) {
+		present, err := g.uplink.Query(ctx, &journalpb.Query{})
+		if err != nil {
+			return last, err
+		}
+		found, err := g.history.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: job.Id}}, model.Epoch(present.Epoch))
+		if err != nil || len(found.Jobs) == 0 {
+			return last, err
+		}
+		job, wanted, patience = found.Jobs[0], model.Epoch(present.Epoch)+1, presentWait
 	}
-	found, err := g.history.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: id}}, model.Epoch(present.Epoch))
-	if err != nil || len(found.Jobs) == 0 {
-		return err
+	if last.noScript = record.ManifestOf(job.Spec) == nil; last.noScript {
+		g.scripts.known.Add(job.Id, last)
+		return last, nil
 	}
-	if record.ManifestOf(found.Jobs[0].Spec) == nil {
-		g.scripts.known.Add(id, scriptState{noScript: true})
-		return nil
-	}
-	brief, stop := context.WithTimeout(ctx, presentWait)
+	brief, stop := context.WithTimeout(ctx, patience)
 	defer stop()
-	own := g.historyOf(found.Jobs[0])
-	head, err := own.Await(brief, model.Epoch(present.Epoch)+1)
+	own := g.historyOf(job)
+	head, err := own.Await(brief, wanted)
 	if err != nil {
 		if head, err = own.Head(ctx); err != nil {
-			return err
+			return last, err
 		}
 	}
-	last, _ := g.scripts.known.Get(id)
-	state, err := debugger.NewSession(own, g.records.logs, nil).ScriptState(ctx, found.Jobs[0], last.through, head.Chained)
-	if err != nil {
-		return err
+	if known, _ := g.scripts.known.Get(job.Id); known.endedAt.IsZero() { // Otherwise a recovery may have set the job back.
+		last = known
 	}
-	if last.through = max(last.through, head.Chained); state != nil {
-		last.State, last.Why = *state, fmt.Sprintf("%.200s", state.Why)
+	through := min(head.Chained, cmp.Or(model.Epoch(job.EndEpoch), head.Chained))
+	if err := last.readOn(ctx, debugger.NewSession(own, g.records.logs, nil), job, through); err != nil {
+		return last, err
 	}
-	g.scripts.known.Add(id, last)
-	return nil
+	if final(job) && uint64(through) == job.EndEpoch {
+		last.endedAt = job.EndedAt.AsTime()
+	}
+	if head.Chained >= wanted {
+		last.trueAt = began
+	}
+	g.scripts.known.Add(job.Id, last)
+	return last, nil
+}
+
+func (s *scriptState) readOn(ctx context.Context, session *debugger.Session, job *reprisev1.Job, through model.Epoch) error {
+	if !final(job) {
+		if state, err := session.ScriptState(ctx, job, s.through, through); err != nil {
+			return err
+		} else if state != nil {
+			s.State, s.Why = *state, fmt.Sprintf("%.200s", state.Why)
+		}
+	}
+	notices, err := session.ScriptNotices(ctx, job, s.through, through)
+	if s.through = max(s.through, through); notices != nil {
+		s.warnings, s.unusedOutcomes = notices.Warnings(), notices.UnusedOutcomes
+	}
+	return err
 }
 
 // GetScript summarises the record of a Python script's job.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"fmt"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -20,4 +22,23 @@ func TestASilentScriptReadsInterruptedWhileANeighbourHoldsUpTheChain(t *testing.
 	if epoch := call(t, c.operator, client.API.GetCluster, &reprisev1.GetClusterRequest{}).VerifiedEpoch; epoch >= stuck.StartEpoch {
 		t.Fatalf("the chain went on to epoch %d", epoch)
 	}
+}
+
+func TestAScriptsStateIsNotConfirmedWithoutALookAtItsLog(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	job := must(c.operator.Submit(ctx, must(record.Submission(record.Manifest{Format: record.Version, Main: "fit.py"}, &reprisev1.JobSpec{}))))
+	eventually(t, "a confirmed state", func() bool { return !must(c.operator.Job(ctx, job.Id)).Unconfirmed })
+
+	slow := make(chan struct{})
+	for _, g := range c.gateways {
+		g.scripts.looks.Forget(fmt.Sprint(job.Id, 0))
+		g.scripts.looks.DoChan(fmt.Sprint(job.Id, 0), func() (any, error) { <-slow; return nil, context.Canceled })
+	}
+	eventually(t, "a state that is not confirmed", func() bool { return must(c.operator.Job(ctx, job.Id)).Unconfirmed })
+	close(slow)
+	eventually(t, "the confirmed interruption", func() bool {
+		now := must(c.operator.Job(ctx, job.Id))
+		return now.ShownState == record.Interrupted && !now.Unconfirmed
+	})
 }

@@ -84,30 +84,32 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 			continue
 		}
 		looks.Go(func() error {
-			if state, awaited := g.awaitedWithin(ctx, job); awaited != "" {
-				jobs[i] = proto.CloneOf(job)
-				jobs[i].ShownState, jobs[i].WaitingFor = state, awaited
-			}
+			jobs[i] = g.withAwaited(ctx, job)
 			return nil
 		})
 	}
 	_ = looks.Wait() // None fails.
 }
 
-// awaitedWithin says what a running job waits for, if its own log or state has to tell, and any state to show in place of running.
-func (g *Gateway) awaitedWithin(ctx context.Context, job *reprisev1.Job) (state, awaited string) {
+// withAwaited says what a running job waits for, if its own log or state has to tell, and any state to show in place of running.
+func (g *Gateway) withAwaited(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {
+	shown := proto.CloneOf(job)
 	if g.scripts.mayHave(job) {
-		if state, awaited = record.Interrupted, g.interruption(ctx, job); awaited == "" {
-			state = "starting"
-		}
-		if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
-			awaited = job.WaitingFor
+		last, confirmed := g.scriptState(ctx, job)
+		shown.Unconfirmed = !confirmed
+		switch awaited, needsRunner := last.interruption(job.Id), strings.HasPrefix(job.WaitingFor, hosting.Awaited); {
+		case awaited != "" && needsRunner:
+			shown.ShownState = record.Interrupted
+		case awaited != "":
+			shown.ShownState, shown.WaitingFor = record.Interrupted, awaited
+		case needsRunner:
+			shown.ShownState = "starting"
 		}
 	}
-	if awaited == "" && job.WaitingFor == "" && len(job.Spec.GetLinks()) > 0 {
-		return "", g.awaitedAnswer(ctx, proto.CloneOf(job)) // The look may outlast the caller, who changes the job.
+	if shown.WaitingFor == "" && len(job.Spec.GetLinks()) > 0 {
+		shown.WaitingFor = g.awaitedAnswer(ctx, proto.CloneOf(job)) // The look may outlast the caller, who changes the job.
 	}
-	return state, awaited
+	return shown
 }
 
 func (g *Gateway) showState(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {

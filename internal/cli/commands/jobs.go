@@ -57,6 +57,9 @@ func noteOn(job *reprisev1.Job) string {
 	if first := job.Spec.GetContinues(); note == "" && first != 0 {
 		note = fmt.Sprint("continues job ", first)
 	}
+	if job.Unconfirmed {
+		note = strings.TrimSuffix("state not confirmed; "+note, "; ")
+	}
 	if job.Expired {
 		note = strings.TrimSuffix("expired; "+note, "; ")
 	}
@@ -197,6 +200,10 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("shared with", job.Spec.GetSharedWith())
 	t.detail("readable by", job.Spec.GetReadableBy())
 	t.detail("state", format.State(job))
+	t.detail("not confirmed", unconfirmed(job))
+	for _, warning := range job.Warnings {
+		t.detail("warning", warning)
+	}
 	if job.Expired {
 		t.detail("history", "expired, so its log, replay and files are gone")
 	} else if job.Spec.GetHold() {
@@ -218,6 +225,15 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("error", strings.TrimSpace(job.Error))
 	t.detail("result", format.Payload(job.Result))
 	return t
+}
+
+func unconfirmed(job *reprisev1.Job) string {
+	if !job.Unconfirmed {
+		return ""
+	} else if client.Final(job.State) {
+		return "its log is slow to read, so its warnings and unused outcomes may be missing; ask again"
+	}
+	return "its log is slow to read, so its script may have been interrupted or resumed; ask again"
 }
 
 // untrusted says why a job's outputs may be wrong, if they may.

@@ -109,13 +109,17 @@ func describeCommand(c *reprisev1.Command) string {
 		return ""
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "command %d of part %d, in reservation %d on %s\n", c.Id, c.Part, c.Reservation, format.Text(c.Device))
+	if c.Id == 0 && c.BorrowedJob != 0 {
+		fmt.Fprintf(&text, "command borrowed from job %d, on %s\n", c.BorrowedJob, format.Text(c.Device))
+	} else {
+		fmt.Fprintf(&text, "command %d of part %d, in reservation %d on %s\n", c.Id, c.Part, c.Reservation, format.Text(c.Device))
+	}
 	add := func(label string, value any) {
 		if shown := cell(value); shown != "-" {
 			fmt.Fprintf(&text, "  %-9s %s\n", label, shown)
 		}
 	}
-	if c.BorrowedJob != 0 {
+	if c.BorrowedCommand != 0 {
 		add("borrowed", fmt.Sprintf("from command %d of job %d", c.BorrowedCommand, c.BorrowedJob))
 	}
 	add("sent", c.SentAt)

@@ -41,18 +41,33 @@ func (s *Session) Script(ctx context.Context, job *reprisev1.Job) (*reprisev1.Sc
 
 // ScriptState returns the last state that a script's job logged in some verified epochs, or nil.
 func (s *Session) ScriptState(ctx context.Context, job *reprisev1.Job, after, through model.Epoch) (*script.State, error) {
-	found, err := s.findLastAfter(ctx, job, after, through, named(script.StateName))
+	return lastLogged[script.State](ctx, s, job, after, through, script.StateName)
+}
+
+// ScriptNotices is as ScriptState. A script's end has them too, which spares a search of its whole log.
+func (s *Session) ScriptNotices(ctx context.Context, job *reprisev1.Job, after, through model.Epoch) (*script.Notices, error) {
+	if job.State == reprisev1.JobState_JOB_STATE_SUCCEEDED || job.State == reprisev1.JobState_JOB_STATE_FAILED {
+		if end, err := lastLogged[script.End](ctx, s, job, 0, through, script.EndName); err != nil {
+			return nil, err
+		} else if end != nil {
+			return &end.Notices, nil
+		}
+	}
+	return lastLogged[script.Notices](ctx, s, job, after, through, script.NoticesName)
+}
+
+func lastLogged[T any](ctx context.Context, s *Session, job *reprisev1.Job, after, through model.Epoch, name string) (last *T, _ error) {
+	found, err := s.findLastAfter(ctx, job, after, through, named(name))
 	if found == nil {
 		return nil, err
 	}
-	var state *script.State
 	for packed := range record.All(found.block) {
 		r, _ := packed.Decode() // It has matched its digest.
-		if later, isState := script.Decode(r.GetTelemetry()).(*script.State); isState {
-			state = later
+		if later, is := script.Decode(r.GetTelemetry()).(*T); is {
+			last = later
 		}
 	}
-	return state, err
+	return last, err
 }
 
 // findScriptsFate returns the record of a script's end, or of the interruption that it has not got over, or nil.

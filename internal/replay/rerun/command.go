@@ -43,6 +43,8 @@ type command struct {
 	streamed, outcome []byte
 	// failure is why there is none.
 	failure reprisev1.Reason
+	// lent is all that is known of one that a Python script borrowed.
+	lent *reprisev1.Command
 }
 
 // take may keep the packed item.
@@ -122,6 +124,9 @@ func abandoned(reason reprisev1.Reason) bool {
 }
 
 func (c *command) describe(in model.CellID) *reprisev1.Command {
+	if c.lent != nil {
+		return c.lent
+	}
 	d := &reprisev1.Command{
 		Job: uint64(in.Job()), Part: uint32(in.Part()), Id: c.id, Process: c.process, Reservation: c.reservation, Device: c.device.name,
 		Request: payload([]byte(c.request), true), SentAt: timestamp(c.sentAt), EndedAt: timestamp(c.endedAt), Error: cell.ErrorName(c.failure),

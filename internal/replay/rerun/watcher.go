@@ -35,6 +35,8 @@ type recordedPart struct {
 	lent   map[origin]*journalpb.Loan_Outcome
 	// lastLent is the one that an instalment may add to.
 	lastLent *journalpb.Loan_Outcome
+	// scriptLoans is nil unless the job is a Python script's continuation.
+	scriptLoans *scriptLoans
 
 	windows map[uint64]*recordedWindow
 	// devices are those that the part had, in order of first use.
@@ -118,6 +120,14 @@ func (p *recordedPart) Input(in *model.Input) {
 		for _, d := range decode[journalpb.Decisions](in.Body).Decisions {
 			p.noteDecision(d)
 		}
+	case model.KindClient:
+		if p.scriptLoans != nil {
+			for item := range model.Items(in.Body) {
+				if p.recording.keeps(0) {
+					p.recording.keeps(p.scriptLoans.note(in.Source, item))
+				}
+			}
+		}
 	case model.KindResults:
 		for item, packed := range packedItems(kept.Body) {
 			p.noteResult(model.SourceNode(in.Source), item, packed)
@@ -139,7 +149,7 @@ func (p *recordedPart) Input(in *model.Input) {
 
 func (p *recordedPart) noteDecision(d *journalpb.Decision) {
 	if start := d.GetStart(); start != nil && p.start == nil {
-		p.start = start
+		p.start, p.scriptLoans = start, newScriptLoans(start.Spec)
 		p.noteLoan(start.Loan)
 	}
 	if d.GetFinish() {
@@ -264,7 +274,7 @@ func booksOf(r *journalpb.Request) []*journalpb.Book {
 
 func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
 	defer clear(p.fresh)
-	if len(p.windows) == 0 && p.start.GetLoan() == nil && len(p.start.GetLinks()) == 0 {
+	if len(p.windows) == 0 && p.start.GetLoan() == nil && p.scriptLoans == nil && len(p.start.GetLinks()) == 0 {
 		return
 	}
 	for packed := range record.All(records) {
@@ -277,6 +287,10 @@ func (p *recordedPart) Block(_ model.CellDigest, records []byte) {
 			if c := p.unsent[uint64(r.GetSent().Tag)]; c != nil {
 				p.windows[c.reservation].used = true
 				p.add(c)
+			}
+		case r.GetSent().GetPayload() != nil && p.scriptLoans != nil:
+			for _, lent := range p.scriptLoans.take(r.GetSent().Tag, p.id, p.now) {
+				p.commands = append(p.commands, &command{lent: lent})
 			}
 		case r.GetBorrowed() != nil:
 			p.add(p.borrowed(r.GetBorrowed()))

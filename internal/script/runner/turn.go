@@ -89,6 +89,7 @@ func (r *Runner) take(ctx context.Context, t *turn) error {
 	hosted := script.Hosted{
 		Turn: s.Turn, Folder: filepath.Join(folder, "work"), MemoryMiB: int64(s.Needs.MemoryMib), Cores: int(s.Needs.Cores),
 		Progress: func() { t.progressed.Store(true) },
+		LastTry:  s.Crashes+1 >= hosting.MaxCrashes,
 		TimeLeft: limit - time.Duration(s.Seconds)*time.Second,
 		Verdict:  process.Exceeded(fmt.Sprintf("the script passed its time limit of %v; submit it with a longer --time", limit)),
 	}

@@ -127,10 +127,15 @@ class Status:
     """How many it has, if it is an array."""
     retry_of: int | None = None
     members: Members | None = None
+    warnings: tuple[str, ...] = field(default=(), compare=False)
+    """Name files that its script read and the record lacks, or that its runner did not keep. Lists leave them out."""
+    unconfirmed: bool = field(default=False, compare=False)
+    """Its script's log was slow to read, so ``running``, ``warnings`` and ``unused_outcomes`` may be out of date."""
 
     def _repr_html_(self) -> str:
         fields: dict[str, object] = {
-            "state": self.state,
+            "state": f"{self.state}, not confirmed" if self.unconfirmed else self.state,
+            "warnings": "; ".join(self.warnings) or None,
             "untrusted": self.mismatch and f"since fault {self.mismatch}, its result may be wrong",
             "history": "expired" if self.expired else "on hold" if self.hold else None,
             "waits for": self.waiting_for,
@@ -166,6 +171,8 @@ class Status:
             mismatch=int(job["mismatch"].get("fault", 0)) if "mismatch" in job else None,
             parts=job.get("spec", {}).get("parts", 1),
             unused_outcomes=job.get("unusedOutcomes", 0),
+            warnings=tuple(job.get("warnings", ())),
+            unconfirmed=job.get("unconfirmed", False),
             queue=fill(QueuePlace, job["queue"]) if "queue" in job else None,
             links=tuple(job.get("spec", {}).get("links", ())),
             submitted_by=Author._parse(job.get("submittedBy")),

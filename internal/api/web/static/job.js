@@ -79,6 +79,7 @@ function describe(job, me) {
   const doubt = "A faulty worker touched this job, so its results may be wrong. Run it again. See fault ";
   return [
     facts({
+      Warnings: job.warnings?.join("; "),
       Untrusted: job.mismatch && h("span", "", doubt, link(`faults/${job.mismatch.fault}`, `#${job.mismatch.fault}`)),
       Owner: job.owner,
       Submitted: clock(job.submittedAt, "full"),

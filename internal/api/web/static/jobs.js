@@ -58,6 +58,7 @@ export const jobPills = (/** @type {api.Job} */ job) =>
     "span",
     "",
     statePill(job.shownState ?? job.state),
+    job.unconfirmed && [" ", pill("not confirmed", "")],
     job.mismatch && [" ", pill("untrusted", "bad")],
     job.expired && [" ", pill("expired", "")],
   );

@@ -1,4 +1,4 @@
-"""Sums up what compiled code can read in a runner's sandbox, beyond the system, Python and the linked inputs."""
+"""The files in a runner's sandbox, beyond the system, Python and the linked inputs."""
 
 import hashlib
 import os
@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
+from types import SimpleNamespace
+from typing import IO, cast
 
 from . import contents, host
 
@@ -35,6 +37,14 @@ def _within(top: Path, *, hidden: bool) -> Iterator[tuple[str, str]]:
 
 
 def files() -> str:
-    """Leaves out the hidden folders of /tmp, which is the home in which libraries keep their caches."""
+    """Hashes what compiled code can read. It leaves out hidden folders of /tmp, where libraries keep their caches."""
     found = [sorted(_within(Path(each), hidden=each not in _SCRATCH)) for each in (contents.homes[0], *_SCRATCH)]
     return host.digest(ascii(found)).hex()
+
+
+def pass_folder() -> None:
+    """Lets the host keep the working folder's files, however the script ends."""
+    if host.SETTING["isolated"]:
+        folder = os.open(".", os.O_RDONLY)
+        host.tell("folder", cast(IO[bytes], SimpleNamespace(fileno=lambda: folder)))
+        os.close(folder)

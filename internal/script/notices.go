@@ -1,0 +1,42 @@
+package script
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// notices logs what the job's status is to tell.
+type notices struct {
+	link *link
+	say  func(text string)
+
+	mu sync.Mutex
+	record.Notices
+}
+
+// unrecorded names a file that the script has read, once. It reports whether there is room for more.
+func (n *notices) unrecorded(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.Unrecorded) < record.MaxNoticed && !slices.Contains(n.Unrecorded, name) {
+		n.Unrecorded = append(n.Unrecorded, name)
+		n.say(record.UnrecordedWarning(name))
+		n.link.post(logged(record.NoticesName, n.Notices))
+	}
+	return len(n.Unrecorded) < record.MaxNoticed
+}
+
+// unkept is for a script that has ended.
+func (n *notices) unkept(all []record.Unkept) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, each := range all {
+		n.say(each.String())
+	}
+	n.Unkept = all[:min(len(all), record.MaxNoticed)]
+	if n.UnkeptOmitted = len(all) - len(n.Unkept); len(all) > 0 {
+		n.link.post(logged(record.NoticesName, n.Notices))
+	}
+}

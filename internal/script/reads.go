@@ -1,0 +1,94 @@
+package script
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// A script among the user's own files may read one that the record lacks. That may be a secret, so it is only named.
+// reads.py sees what Python opens. What compiled code or another program reads is seen here, if the script spells out its name.
+
+const maxSpelledOut = 1000
+
+var quotedText = regexp.MustCompile(`"[^"\n]+"|'[^'\n]+'`)
+
+// readsSetting has the times, in nanoseconds, from which a file may be the script's own: that of this start, and for a resume, the job's.
+func (h *host) readsSetting() any {
+	if h.inputs == nil {
+		return nil
+	}
+	setting := map[string]int64{"start": time.Now().UnixNano()}
+	if len(h.record.Environments) > 0 {
+		setting["job"] = h.record.Job.SubmittedAt.AsTime().UnixNano()
+	}
+	return setting
+}
+
+// reads takes the names of one file. The answer says whether more are wanted.
+func (h *host) reads(asked *request) (response, error) {
+	var names []string
+	err := json.Unmarshal(asked.Body, &names)
+	wanted := err == nil && h.inputs != nil && (len(names) == 0 || slices.ContainsFunc(names, h.inputs.has) || h.notices.unrecorded(names[0]))
+	return response{Answer: encode(wanted)}, err
+}
+
+// has reports whether the record has a file of that name.
+func (in *inputs) has(name string) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.hashes[name] != ""
+}
+
+// watchSpelledOut names such files as they are read, until the script has ended.
+func (h *host) watchSpelledOut(m *record.Manifest, at site) (end func()) {
+	if h.inputs == nil || len(h.record.Environments) > 0 {
+		return func() {}
+	}
+	names := map[string]string{}
+	for _, word := range wordsOf(m, at.folder) {
+		for _, folder := range []string{at.working, at.folder} {
+			name := filepath.Clean(strings.TrimPrefix(word, folder+"/"))
+			if !filepath.IsLocal(name) || filepath.Ext(name) == ".py" || h.inputs.has(name) || len(names) >= maxSpelledOut {
+				continue
+			}
+			path := filepath.Join(folder, name)
+			if found, err := os.Stat(path); err == nil && found.Mode().IsRegular() && !h.inputs.isAlias(path) {
+				names[path] = name
+			}
+		}
+	}
+	return watchReads(names, func(name string) { h.notices.unrecorded(name) })
+}
+
+// isAlias reports whether a path leads to one of the record's files.
+func (in *inputs) isAlias(path string) bool {
+	target, _ := filepath.EvalSymlinks(path) // Stat has followed it.
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.names[target] != "" || in.watched[target] != nil
+}
+
+// wordsOf returns a script's arguments and the quoted texts of its sources, whole and in the pieces that a shell would see.
+func wordsOf(m *record.Manifest, folder string) (words []string) {
+	texts := slices.Clone(m.Args)
+	for _, file := range m.Files {
+		if !file.Input {
+			source, _ := os.ReadFile(filepath.Join(folder, file.Name)) // Python will tell of that.
+			for _, quoted := range quotedText.FindAllString(string(source), -1) {
+				texts = append(texts, quoted[1:len(quoted)-1])
+			}
+		}
+	}
+	for _, text := range texts {
+		words = append(append(words, text), strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" =<|;&'\"", r) })...)
+	}
+	slices.Sort(words)
+	return slices.Compact(words)
+}

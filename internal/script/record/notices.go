@@ -1,0 +1,61 @@
+package record
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// NoticesName is the telemetry that holds Notices. Each has all that the earlier ones had.
+const NoticesName = Prefix + "notices"
+
+// MaxNoticed bounds each list of Notices.
+const MaxNoticed = 20
+
+// Notices are what a job's status tells of its script, beyond what the grid knows.
+type Notices struct {
+	// Unrecorded names the files in its folders that it read, and that the record lacks. There may be more if the list is full.
+	Unrecorded []string `json:"unrecorded,omitempty"`
+	// Unkept has files that it left on a runner, and that are no outputs. UnkeptOmitted counts the others.
+	Unkept        []Unkept `json:"unkept,omitempty"`
+	UnkeptOmitted int      `json:"unkept_omitted,omitempty"`
+	// UnusedOutcomes counts those of the job that it continues which it did not borrow.
+	UnusedOutcomes uint32 `json:"unused_outcomes,omitempty"`
+}
+
+// Unkept is a file or a folder, and the reason.
+type Unkept struct {
+	Name string `json:"name"`
+	Why  string `json:"why"`
+}
+
+func (u Unkept) String() string {
+	return fmt.Sprintf("its runner did not keep %.300q: %.300s", u.Name, u.Why)
+}
+
+// UnrecordedWarning tells of files that the record lacks.
+func UnrecordedWarning(names ...string) string {
+	var quoted []string
+	for _, name := range names[:min(len(names), MaxNoticed)] {
+		quoted = append(quoted, strconv.Quote(fmt.Sprintf("%.300s", name)))
+	}
+	if len(names) >= MaxNoticed {
+		quoted = append(quoted, "and perhaps more")
+	}
+	return fmt.Sprintf("the script read %s, which the record lacks, so a rerun may fail or differ; to record a file that is no secret, give it with --input",
+		strings.Join(quoted, ", "))
+}
+
+// Warnings puts them into words, of a bounded size.
+func (n *Notices) Warnings() (warnings []string) {
+	if len(n.Unrecorded) > 0 {
+		warnings = append(warnings, UnrecordedWarning(n.Unrecorded...))
+	}
+	for _, each := range n.Unkept[:min(len(n.Unkept), MaxNoticed)] {
+		warnings = append(warnings, each.String())
+	}
+	if n.UnkeptOmitted > 0 {
+		warnings = append(warnings, fmt.Sprintf("its runner did not keep %d more files, which the job's output names", n.UnkeptOmitted))
+	}
+	return warnings
+}

@@ -22,4 +22,6 @@ Whatever a helper has not done, the script does, and so an exception is raised w
 
 The script takes a helper's result only if the arguments and [the function's variables](bugs/a-helper-computed-with-other-values.md) match, and logs it as its own with what the call printed, emitted and saved. Reruns and evidence therefore know nothing of helpers.
 
+Python's reads are compared call by call, but [compiled code's cannot be seen](bugs/a-helper-read-other-files-in-compiled-code.md). So by default both sides must be sandboxes with the same files, and `anywhere=True` is the user's word that this does not matter.
+
 Generators that calls share would give each helper the same numbers. Each call gets them seeded anew, and they are put back afterwards.

@@ -79,7 +79,9 @@ def test_finished_rows_and_commands_of_unfinished_batches_are_borrowed(client, a
     assert len(lines) == 2 and paid(continued) == (2 * 603 - len(passed_on)) * 100
     held = [each for each in log[passed_on[-1] :] if each.kind == "delivery" and each.epoch < log[-1].epoch]
     assert sum(each.fields["kind"] == "result" for each in held) <= 2  # Each session may be in the middle of one.
-    assert all(each.streamed for each in continued.commands())
+    listed = list(continued.commands())
+    assert all(each.streamed for each in listed if not each.borrowed_job)
+    assert sum(len(each.streamed) for each in listed if each.borrowed_job) == len(passed_on)
 
 
 def test_a_continuation_lists_what_it_borrowed_and_counts_what_it_left(cluster, client, scripts, go_on, user, tmp_path):

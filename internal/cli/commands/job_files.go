@@ -24,7 +24,7 @@ func newFilesCommand() *cobra.Command {
 	command := connected(&cobra.Command{
 		Use:   "files JOB [NAME...] [--out FOLDER]",
 		Short: "List a script's inputs and outputs, or fetch them",
-		Long: "List the files of a Python script's job: its source, its inputs, and the outputs that it saved with reprise.save.\n\n" +
+		Long: "List the files of a Python script's job: its source, its inputs, and the outputs that it saved or left on a runner.\n\n" +
 			"With --out, fetch the files that you name, or else all outputs. Each is checked against its hash in the journal.",
 		Example: "  reprise files 12\n  reprise files 12 --out results\n  reprise files 12 fit.csv --out - | head",
 		Args:    cobra.MinimumNArgs(1),

@@ -1,0 +1,50 @@
+# Files that a script leaves, and files that it reads
+
+## Problem
+
+On a runner, a script that called `np.save` and `savefig` succeeded, and both files were deleted without a word. Under `reprise run`, one that read `levels.json` beside it succeeded, and its rerun failed for want of that file.
+
+## Reaching a sandbox's folder
+
+The working folder is a `tmpfs` in the sandbox's own mounts, so that a script cannot fill a node's disk. It goes with the last process.
+
+| Option | Against |
+|---|---|
+| The script saves its files as it exits | `os._exit`, a crash in compiled code and the limits of time and memory skip that. |
+| A folder on the runner's disk | Nothing would bound it. |
+| **Before the script's code runs, its process passes the open folder to the host** | Its memory is held until the files are saved. |
+
+Only the last was built. The host lists the folder once all processes are gone, and logs each file as a save. So sharing, quotas, the horizon and evidence needed no change, and neither did the record's format.
+A file counts as changed if its hash is not that of the input or module with its name. Every start on a runner has a new folder, so only the last start's files are kept.
+A rerun lists its own folder in the same way, and compares the files that the job has. A file with a time in it therefore differs, as a printed time does.
+
+- Links are named and not followed, as are hard links from outside the folder.
+- A hole costs the script no memory, and the host as much hashing as data. So the files may together be no larger than `--memory`.
+- Credentials are told by name, and by `PRIVATE KEY-----` in the first 4 KiB. That is a guess, so such a file is named, and `save` overrules it. To leave out all hidden files would break Zarr's stores.
+- An explicit save stands, since the script chose that moment or that value.
+
+Two things went wrong in the first version. A refused file [interrupted the script](bugs/a-refused-save-interrupted-its-script.md), over 30 times in a row.
+And each kept file counted as progress, so a script that always crashes and writes something new would never have failed. Files are kept at its last allowed crash, and count for nothing.
+
+## Seeing what is read
+
+| Option | Against |
+|---|---|
+| Record small files unasked | They may be secrets, and a job can be shared. |
+| Times of access | Most systems update them once a day. |
+| `inotify` on the whole folder | It does not say who read, so an editor or another job would be blamed on the script. |
+| **Python's audit events, and `inotify` on files whose names the script or its arguments spell out** | It misses a computed name that only compiled code opens. Another program's read of a spelled-out file counts too. |
+
+A file is the script's own if it has changed since the start, unless the script only added to it. Hidden folders are left out, as libraries read their settings there when the working folder is the home.
+
+## Telling the status
+
+The grid knows a job's state and result, and nothing else of a script.
+
+| Option | Against |
+|---|---|
+| Tags | They are the user's, and a continuation inherits them. |
+| A new field in what a cell tells the grid | It is a replayed rule, and would wait for the end of an upgrade. |
+| **The gateway reads the log, as it does for `interrupted`** | The first status of an ended script waits up to a second for its last epoch's hash. Lists lack it, and so does an expired job. |
+
+The script's end repeats the notices, so that the search of an ended job's log stops at once. Earlier releases pass over both.

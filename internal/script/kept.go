@@ -167,7 +167,8 @@ func (k *keeper) log(ctx context.Context, asked *request) (refused []byte, err e
 // keepFiles is for a script on a runner, unless the cause of its end leaves that to its next start.
 func (in *incarnation) keepFiles(ctx context.Context, h *host, b *Bundle, cause error) error {
 	hosted := in.options.Hosted
-	if hosted.Folder == "" || !h.began || ctx.Err() != nil || cause != nil && !hosted.LastTry && !errors.As(cause, new(process.Exceeded)) {
+	isLast := cause == nil || hosted.LastTry || errors.As(cause, new(process.Exceeded))
+	if hasJob := ctx.Err() == nil; hosted.Folder == "" || !h.began || !hasJob || !isLast {
 		return nil
 	}
 	unkept, err := h.keepFiles(ctx, b.Manifest.Files, hosted.Folder)

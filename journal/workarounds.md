@@ -34,4 +34,3 @@ Few of these have marked tests.
 | Without an archive, a job's files [cannot be deleted](files.md#limits), so a researcher's `files_mib` only fills. | Set `archive`, or raise `files_mib`. `reprise rerun --outputs` makes outputs again. |
 | A runner [never pre-empts a script](runners.md#second-reading), and does not count System V memory or descriptors in flight. | Start runners in a cgroup, and cancel a script that hogs one. |
 | On 400 separate machines, routes [stayed near 200 ms](separate-machines.md) for the seven seconds that a run had left after a leader's death. The cause is unknown. | Nothing is known to help. |
-| While its log is slow to read, an interrupted script [can read as `running`](bugs/an-interrupted-script-read-as-running.md). | Ask again. |

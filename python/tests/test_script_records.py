@@ -113,7 +113,8 @@ def test_a_mistake_is_found_fixed_and_continued_without_paying_again(cluster, cl
     assert stopped["state"] == "stopped" and "scan.py:6" in stopped["error"]
     continued = cluster.operator.job(last_json(cli(*longer, "--continue", "--", 0.1, 0.2, 0.3))["job"])
     assert continued.output().count("counts") == 3
-    assert ["rz(0.3)" in each.request["program"] for each in continued.commands()] == [True]
+    listed = [("rz(0.3)" in each.request["program"], each.borrowed_job) for each in continued.commands()]
+    assert listed == [(False, job.id), (False, job.id), (True, None)]
     assert continued.rerun().differs is None
 
 

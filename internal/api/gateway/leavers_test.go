@@ -17,7 +17,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func everySecond() *reprisev1.SubmitRequest {
@@ -46,21 +45,20 @@ func TestAPlainTokenHasALoginsProjectsOnlyWhileThatIsValid(t *testing.T) {
 	must(plain.Submit(ctx, charging()))
 }
 
-func TestALogoutTakesAProjectsResultsButNotItsQuotaFromAPlainToken(t *testing.T) {
+func TestTheLastLogoutTakesAProjectsResultsFromWaitingJobs(t *testing.T) {
 	c, ctx := startCampus(t, time.Hour), t.Context()
-	ada := c.logIn("ada", "chem")
+	ada, bob := c.logIn("ada", "chem"), c.logIn("bob", "chem")
 	plain, _ := c.researcher("ada")
-	call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "chemistry", Allowance: durationpb.New(time.Hour)}})
 	shared := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{ReadableBy: []string{"project:chemistry"}}}))
 	waiting := func(by *client.Client) uint64 {
 		return must(by.Submit(ctx, &reprisev1.SubmitRequest{Source: "def main(args): return 1", Spec: &reprisev1.JobSpec{After: []uint64{shared.Id}, AfterAny: true}})).Id
 	}
-	want := map[uint64]reprisev1.JobState{waiting(ada): reprisev1.JobState_JOB_STATE_SUCCEEDED, waiting(plain): reprisev1.JobState_JOB_STATE_REFUSED}
-	before := submit(t, plain, echoProgram).Spec.Project
-
-	must(client.CallSignOn(ctx, ada, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: ada.Config().Token}))
-	if after := submit(t, plain, echoProgram).Spec.Project; before != "chemistry" || after != before {
-		t.Errorf("her jobs were charged to %q, and then to %q", before, after)
+	want := map[uint64]reprisev1.JobState{
+		waiting(ada): reprisev1.JobState_JOB_STATE_REFUSED, waiting(plain): reprisev1.JobState_JOB_STATE_REFUSED, waiting(bob): reprisev1.JobState_JOB_STATE_SUCCEEDED,
+	}
+	c.logIn("bob", "chem")
+	for _, api := range []*client.Client{ada, bob} {
+		must(client.CallSignOn(ctx, api, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: api.Config().Token}))
 	}
 	call(t, c.operator, client.API.Cancel, &reprisev1.CancelRequest{Job: shared.Id})
 	for job, state := range want {
@@ -70,17 +68,32 @@ func TestALogoutTakesAProjectsResultsButNotItsQuotaFromAPlainToken(t *testing.T)
 	}
 }
 
+// Nor does any other project pay, so a member cannot escape a quota by logging out.
 func TestASilentLeaversPlainTokenChargesNoProject(t *testing.T) {
-	knownbug.Fails(t, "her last project pays")
 	c := startCampus(t, time.Hour)
 	ada := c.logIn("ada", "chem")
 	plain, _ := c.researcher("ada")
-	call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: &reprisev1.Quota{Project: "chemistry", Allowance: durationpb.New(time.Hour)}})
-	must(client.CallSignOn(t.Context(), ada, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: ada.Config().Token}))
-	c.idp.Set(signontest.Person{Subject: "ada", Disabled: true})
-	if job, err := plain.Submit(t.Context(), &reprisev1.SubmitRequest{Source: echoProgram}); err == nil && job.Spec.Project == "chemistry" {
-		t.Error("her last project pays")
+	limit := func(members ...string) {
+		quota := &reprisev1.Quota{Project: "chemistry", Members: members, Allowance: durationpb.New(time.Hour)}
+		call(t, c.operator, client.API.SetQuota, &reprisev1.SetQuotaRequest{Quota: quota})
 	}
+	wantPayer := func(want string) {
+		t.Helper()
+		if got := submit(t, plain, echoProgram).Spec.Project; got != want {
+			t.Errorf("her job is charged to %q, want %q", got, want)
+		}
+	}
+	must(client.CallSignOn(t.Context(), ada, client.SignOn.LogOut, &reprisev1.LogOutRequest{Token: ada.Config().Token}))
+	wantPayer("")
+	limit()
+	for _, project := range []string{"", "ada", "chemistry"} {
+		refused(t, connect.CodePermissionDenied, plain, client.API.Submit, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{Project: project}})
+	}
+	limit("ada")
+	wantPayer("chemistry")
+	limit()
+	c.logIn("ada", "chem")
+	wantPayer("chemistry")
 }
 
 func TestTheLastLogoutEndsItsRefreshTokenAndNoneLocksAPersonOut(t *testing.T) {
@@ -131,8 +144,12 @@ func TestARefusalPausesSchedulesAndDropsProjectsUntilTheNextLogin(t *testing.T) 
 	})
 	refused(t, connect.CodeNotFound, c.operator.As("ada"), client.API.GetJob, &reprisev1.GetJobRequest{Job: shared.Id})
 
+	plain, _ := c.researcher("ada")
+	refused(t, connect.CodePermissionDenied, plain, client.API.Submit, &reprisev1.SubmitRequest{Source: echoProgram})
+
 	paused := members()
 	must(c.logIn("ada", "chem").Job(ctx, shared.Id))
+	submit(t, plain, echoProgram)
 	eventually(t, "a new member", func() bool { return members().Succeeded > paused.Succeeded+paused.Running })
 }
 

@@ -121,14 +121,24 @@ func (l logins) begin(ctx context.Context, step *journalpb.LoginStep, named *jou
 // checkSubmission refuses what only a login that the provider still vouches for may do.
 func (l logins) checkSubmission(ctx context.Context, spec *reprisev1.JobSpec) error {
 	caller := access.CallerOf(ctx)
-	if l.provider != nil && access.HasPlainToken(ctx) && !caller.Operator && spec.Project != "" && spec.Project != caller.User {
-		if present, err := l.g.query(ctx, new(journalpb.Query)); err != nil {
-			return err
-		} else if !slices.Contains(present.Projects, spec.Project) {
-			return refuse(connect.CodePermissionDenied, "%s is no member of project %s by its quota or by a valid login; run `reprise login`, or ask an operator", caller.User, spec.Project)
-		}
+	if l.provider == nil || !access.HasPlainToken(ctx) || caller.Operator {
+		return l.refuseInGrace(ctx, spec)
 	}
-	return l.refuseInGrace(ctx, spec)
+	present, err := l.g.query(ctx, new(journalpb.Query))
+	if err != nil {
+		return err
+	}
+	payer := spec.Project
+	if payer == "" || payer == caller.User {
+		payer = present.UnvouchedPayer
+	}
+	switch {
+	case present.ViewerRefused:
+		return refuse(connect.CodePermissionDenied, "the identity provider has refused %s, whose tokens submit nothing until the next login; run `reprise login`, or ask an operator", caller.User)
+	case payer != "" && !slices.Contains(present.Projects, payer):
+		return refuse(connect.CodePermissionDenied, "%s is no member of project %s by its quota or by a valid login; run `reprise login`, or ask an operator to list you in its quota", caller.User, payer)
+	}
+	return nil
 }
 
 func (l logins) LogOut(ctx context.Context, r *connect.Request[reprisev1.LogOutRequest]) (*connect.Response[reprisev1.LogOutResponse], error) {

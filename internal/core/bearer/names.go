@@ -53,6 +53,11 @@ func (b *Table) HasLogin(name string, after, now int64) bool {
 	})
 }
 
+// MayRenew reports whether a person has a login that has not ended, though it may have expired.
+func (b *Table) MayRenew(name string, now int64) bool {
+	return b.HasLogin(name, 0, now-int64(Retention))
+}
+
 // MayAddName is MayName under semantics 4, where a person could have many names, and a new issuer gave them all out anew.
 func (b *Table) MayAddName(p *journalpb.Person, holds bool) bool {
 	switch known, _ := b.People.Get(p.User); {

@@ -56,18 +56,35 @@ func (g *Grid) viewerOf(q *journalpb.Query) viewer {
 
 // projectsBy leaves out the projects of a person's logins, if they use a plain token and nothing vouches for those now.
 func (g *Grid) projectsBy(researcher string, plainToken bool) []string {
-	projects := g.projectsOf(researcher)
 	if person, _ := g.tokens.People.Get(researcher); !plainToken || len(person.GetProjects()) == 0 || g.tokens.HasLogin(researcher, 0, int64(g.now())) {
-		return projects
+		return g.projectsOf(researcher)
 	}
-	return slices.DeleteFunc(slices.Clone(projects), func(name string) bool {
+	return g.projectsByQuota(researcher)
+}
+
+// projectsByQuota returns those whose quotas list a researcher.
+func (g *Grid) projectsByQuota(researcher string) []string {
+	return slices.DeleteFunc(slices.Clone(g.projectsOf(researcher)), func(name string) bool {
 		project, _ := g.projects.Get(name)
 		return !slices.Contains(project.GetQuota().GetMembers(), researcher)
 	})
 }
 
-// projectsFor returns those that count for the token which submitted a job.
+// describeLeaver says what keeps a plain token from submitting. Another payer would not do, as a member could then escape a quota by logging out.
+func (g *Grid) describeLeaver(v viewer, answer *journalpb.Answer) {
+	person, _ := g.tokens.People.Get(v.name)
+	if payer := g.usualProject(v.name); payer != v.name && !slices.Contains(v.projects, payer) {
+		answer.UnvouchedPayer = payer
+	}
+	answer.ViewerRefused = person.GetRefused()
+}
+
+// projectsFor returns those that count for the token which submitted a job. A login's job keeps them while its owner is only idle.
 func (g *Grid) projectsFor(j *job) []string {
+	if person, _ := g.tokens.People.Get(j.info.Owner); len(person.GetProjects()) > 0 && g.Rules().EndsProjectsWithLogins() &&
+		!g.tokens.MayRenew(j.info.Owner, int64(g.now())) {
+		return g.projectsByQuota(j.info.Owner)
+	}
 	token := g.tokens.Get(j.info.SubmittedBy.GetTokenId())
 	return g.projectsBy(j.info.Owner, g.Rules().LimitsPlainTokens() && token.GetUser() == j.info.Owner && token.GetLogin() == nil)
 }

@@ -26,7 +26,9 @@ func newestBefore(id uint64) uint64 { return id - 1 }
 func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 	answer := &journalpb.Answer{Epoch: uint64(g.Epoch()), LastJob: uint64(g.lastJob), HorizonEpoch: g.horizonEpoch()}
 	v := g.viewerOf(q)
-	answer.Projects = v.projects
+	if answer.Projects = v.projects; q.GetPlainToken() {
+		g.describeLeaver(v, answer)
+	}
 	switch kind := q.GetKind().(type) {
 	case *journalpb.Query_Job:
 		if j := g.job(model.JobID(kind.Job)); j != nil && v.sees(j) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -86,5 +87,23 @@ func TestARevokedUsersSchedulesEndAndTheirJobsGoOn(t *testing.T) {
 	p.want("her schedule", []any{p.jobs[1].State, p.jobs[1].CancelledBy.GetUser()}, []any{stateCancelled, "olga"})
 	for id := uint64(2); id <= 6; id++ {
 		p.want(fmt.Sprint("job ", id), p.jobs[id].GetState(), stateRunning)
+	}
+}
+
+func TestAJobKeepsALoginsProjectsUntilItsOwnersLastLoginEnds(t *testing.T) {
+	const day = model.Time(24 * time.Hour)
+	for _, c := range []struct {
+		semantics uint32
+		idle      model.Time
+		want      reprisev1.JobState
+	}{{model.Semantics, 29 * day, stateRunning}, {model.Semantics, 31 * day, stateRefused}, {5, 31 * day, stateRunning}} {
+		p := newPlanner(t)
+		p.semantics = c.semantics
+		p.step(control(journalSource, &journalpb.Control{Kind: &journalpb.Control_Login{Login: &journalpb.LoginStep{
+			Token:  &journalpb.Token{Id: "a", User: "ada", Hash: make([]byte, sha256.Size), Expires: int64(time.Hour), Login: &journalpb.Login{Revision: 1, Confirmed: 1}},
+			Person: &journalpb.Person{User: "ada", Issuer: "campus", Subject: "1", Projects: []string{"chemistry"}},
+		}}}), submit("bob", "", program, &reprisev1.JobSpec{ReadableBy: []string{"project:chemistry"}}), planned("ada", &reprisev1.JobSpec{After: []uint64{1}}))
+		p.after(c.idle, returns(1, stateSucceeded, "1"))
+		p.want(fmt.Sprint(c), p.jobs[2].State, c.want)
 	}
 }

@@ -615,6 +615,10 @@ type Answer struct {
 	Placements *Placements           `protobuf:"bytes,110,opt,name=placements,proto3" json:"placements,omitempty"`
 	// Those of which the viewer is a member.
 	Projects []string `protobuf:"bytes,120,rep,name=projects,proto3" json:"projects,omitempty"`
+	// For a plain token: the project that would pay for a job which names none, if only a login that is no longer valid made the viewer its member.
+	UnvouchedPayer string `protobuf:"bytes,23,opt,name=unvouched_payer,json=unvouchedPayer,proto3" json:"unvouched_payer,omitempty"`
+	// For a plain token: the identity provider's last word on the viewer was a refusal.
+	ViewerRefused bool `protobuf:"varint,24,opt,name=viewer_refused,json=viewerRefused,proto3" json:"viewer_refused,omitempty"`
 	// From the catalog, as in a ListJobsResponse. next_before is set only if a search has run out of time.
 	NextBefore uint64            `protobuf:"varint,121,opt,name=next_before,json=nextBefore,proto3" json:"next_before,omitempty"`
 	Settings   map[uint64]string `protobuf:"bytes,122,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -802,6 +806,20 @@ func (x *Answer) GetProjects() []string {
 	return nil
 }
 
+func (x *Answer) GetUnvouchedPayer() string {
+	if x != nil {
+		return x.UnvouchedPayer
+	}
+	return ""
+}
+
+func (x *Answer) GetViewerRefused() bool {
+	if x != nil {
+		return x.ViewerRefused
+	}
+	return false
+}
+
 func (x *Answer) GetNextBefore() uint64 {
 	if x != nil {
 		return x.NextBefore
@@ -936,7 +954,8 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x1d\n" +
 	"\aJobList\x12\x12\n" +
-	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xd5\t\n" +
+	"\x04jobs\x18\x01 \x03(\x04R\x04jobs\"\xa5\n" +
+	"\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\blast_job\x18\x02 \x01(\x04R\alastJob\x12#\n" +
@@ -966,7 +985,9 @@ const file_reprise_journal_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18n \x01(\v2\x1e.reprise.journal.v1.PlacementsR\n" +
 	"placements\x12\x1a\n" +
-	"\bprojects\x18x \x03(\tR\bprojects\x12\x1f\n" +
+	"\bprojects\x18x \x03(\tR\bprojects\x12'\n" +
+	"\x0funvouched_payer\x18\x17 \x01(\tR\x0eunvouchedPayer\x12%\n" +
+	"\x0eviewer_refused\x18\x18 \x01(\bR\rviewerRefused\x12\x1f\n" +
 	"\vnext_before\x18y \x01(\x04R\n" +
 	"nextBefore\x12D\n" +
 	"\bsettings\x18z \x03(\v2(.reprise.journal.v1.Answer.SettingsEntryR\bsettings\x12:\n" +

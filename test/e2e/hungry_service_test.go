@@ -5,7 +5,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // tooLarge is a call that the service has too little memory for.
@@ -40,6 +39,5 @@ func TestAnUnsupervisedServiceOutlivesACallThatItHasNoMemoryFor(t *testing.T) {
 }
 
 func TestAnUnsupervisedServiceOutlivesAnErrorInOneCall(t *testing.T) {
-	knownbug.Fails(t, "(?s)one call has ended the service.*split")
 	callHungryService(t, "7", "serve()")
 }

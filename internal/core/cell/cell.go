@@ -140,6 +140,7 @@ type settings struct {
 	memoryMiB    int64
 	heir         bool
 	spareTime    bool
+	public       bool   // it is a service that other researchers may call, and undoes their failed calls
 	argsJSON     string // until main starts
 }
 

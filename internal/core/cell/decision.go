@@ -120,6 +120,7 @@ func (c *Cell) start(s *journalpb.Start) {
 		c.failJob(c.mainPID(), err)
 		return
 	}
+	c.public = spec.GetServes() != "" && len(spec.GetAllow()) > 0 && c.m.Rules().UndoesFailedCalls()
 	pid := c.mainPID()
 	main := &process{pid: pid, parent: pid, name: "main"}
 	c.m.StartTopLevel(c.seedOf(pid)).MoveTo(&main.thread)

@@ -49,7 +49,7 @@ func (c *Cell) fail(p *process, err error) {
 		c.restart(victims, handle, p, err)
 		return
 	}
-	if undo != nil && reasonFor(err) == reprisev1.Reason_REASON_LIMIT {
+	if undo != nil && (c.public || reasonFor(err) == reprisev1.Reason_REASON_LIMIT) {
 		c.failOnlyCall(p, undo, err)
 		return
 	}

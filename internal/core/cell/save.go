@@ -143,7 +143,9 @@ func (c *Cell) walkShared(k *codec) {
 	numbers(k, &c.seed, &c.lastCommand, &c.lastCall, &c.replies, &c.timers.lastOrder)
 	numbers(k, &c.allowance, &c.mailBytes)
 	numbers(k, &c.refilled)
-	k.flags(&c.heir, &c.spareTime, &c.reported)
+	if k.flags(&c.heir, &c.spareTime, &c.reported); c.m.Rules().UndoesFailedCalls() {
+		k.flags(&c.public)
+	}
 	k.text(&c.argsJSON)
 	numberList(k, &c.listeners)
 	numberList(k, &c.sent)

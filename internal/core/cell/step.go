@@ -78,9 +78,8 @@ func (c *Cell) wake(p *process) {
 		c.payOwed(m)
 		c.logDelivery(p, m)
 		if m.kind == kindCall {
-			if c.noteTaker(m.origin, p); c.isLargeCall(m) {
-				c.prepareUndo(p, m)
-			}
+			c.noteTaker(m.origin, p)
+			c.prepareUndo(p, m)
 		}
 		if p.wait == waitMessage {
 			c.resumeWithMessage(&p.thread, m)

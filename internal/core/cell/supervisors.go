@@ -78,6 +78,19 @@ func (c *Cell) countSupervisors(census *vm.Census) {
 	}
 }
 
+// wouldRestart reports whether a supervisor would restart a process that failed now.
+func (c *Cell) wouldRestart(p *process) bool {
+	s := &c.supervisors
+	for handle := p.supervisor; handle != 0; handle = s.of(handle).parent {
+		policy := s.of(handle)
+		times, _ := s.restarts.Get(uint64(handle))
+		if old, _ := slices.BinarySearch(times, c.now-policy.within); len(times)-old < policy.limit {
+			return true
+		}
+	}
+	return false
+}
+
 // allowRestart counts one, unless there have been too many of late.
 func (c *Cell) allowRestart(handle int) bool {
 	s := &c.supervisors

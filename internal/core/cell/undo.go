@@ -6,8 +6,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/vm"
 )
 
-// No price can tell what a program will make of a call. So the step that takes a large one can be undone, if it meets a limit
-// that would end the job. A restart would not do, as the process would lose its state without having asked for that.
+// Nothing can tell what a program will make of a call. So the step that takes one can be undone, if its failure would end the job:
+// any failure if other researchers may call, and otherwise a limit that a large call meets.
+// A restart would not do, as the process would lose its state without having asked for that.
 
 // These are part of the semantics.
 const (
@@ -15,9 +16,11 @@ const (
 	largeCallOf = 1024
 	// The copy of a process may take undoPerByte times as much as the call, up to one part in undoOf of the limit.
 	undoPerByte, undoOf = 8, 4
+	// In a public service it may take publicUndoBytes, if that is more, however small the call.
+	publicUndoBytes = 1 << 20
 )
 
-// undo is a process as it was in the recv that gave it a large call.
+// undo is a process as it was in the recv that gave it a call.
 type undo struct {
 	thread   vm.Thread
 	atExit   vm.Value
@@ -30,12 +33,18 @@ func (c *Cell) isLargeCall(m *message) bool {
 	return m != nil && m.kind == kindCall && m.size*largeCallOf >= c.memoryMiB<<20 && c.rules.UndoesLargeCalls()
 }
 
-// prepareUndo comes before a process wakes with a large call.
+// prepareUndo comes before a process wakes with a call.
 func (c *Cell) prepareUndo(p *process, m *message) {
-	if c.argsJSON != "" { // The top level can change the globals too.
+	most := undoPerByte * m.size
+	switch {
+	case c.argsJSON != "": // The top level can change the globals too.
+		return
+	case c.public && !c.wouldRestart(p):
+		most = max(most, publicUndoBytes)
+	case !c.isLargeCall(m):
 		return
 	}
-	if thread, atExit := c.m.Snapshot(&p.thread, p.atExit, min(undoPerByte*m.size, c.memoryMiB<<20/undoOf)); thread != nil {
+	if thread, atExit := c.m.Snapshot(&p.thread, p.atExit, min(most, c.memoryMiB<<20/undoOf)); thread != nil {
 		deadline, _ := p.answer.AsInt()
 		c.step.undo = &undo{atExit: atExit, filter: p.filter, deadline: model.Time(deadline), origin: m.origin}
 		thread.MoveTo(&c.step.undo.thread)
@@ -44,8 +53,8 @@ func (c *Cell) prepareUndo(p *process, m *message) {
 
 // failOnlyCall puts a process back into its recv, and gives the caller the error.
 func (c *Cell) failOnlyCall(p *process, u *undo, err error) {
-	c.logEscalation(&reprisev1.Escalation{Process: p.pid, Reason: reprisev1.Reason_REASON_LIMIT, Error: describe(err)})
-	c.answer(u.origin, nil, reprisev1.Reason_REASON_LIMIT)
+	c.logEscalation(&reprisev1.Escalation{Process: p.pid, Reason: reasonFor(err), Error: describe(err)})
+	c.answer(u.origin, nil, reasonFor(err))
 	u.thread.MoveTo(&p.thread)
 	p.wait, p.awaited, p.at, p.filter, p.atExit = waitMessage, 0, 0, u.filter, u.atExit
 	if u.deadline != 0 {

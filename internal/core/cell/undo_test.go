@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Its state lies in a closure, an alias and a loop over a dict. A large call's step changes that, and spans epochs before it fails.
@@ -42,27 +43,86 @@ func TestALargeCallThatMeetsALimitLeavesItsProcessAsItWas(t *testing.T) {
 			l.checkpoint = restores
 			l.mark(0)
 			l.decide(job1, startOf(t, fmt.Sprintf(countingService, main), &reprisev1.JobSpec{MemoryMib: 1, Millicores: 2}))
-			for second := range 200 {
-				if sent := []string{"'a b'", "'a ' * 30000", "'a b c'", "'a ' * 30000"}; second < len(sent) {
-					calls(1, sent[second])(l)
-				}
-				if l.run(); restores {
-					l.restore()
-				}
-				l.mark(time.Second)
-			}
-			l.end()
-			got := "no end"
-			for _, in := range l.crossings {
-				if in.Cell == model.Grid && model.CellID(in.Source) == job1 {
-					for _, request := range requestsOf(t, in) {
-						got = request.GetEnded().GetResult().GetJson()
-					}
-				}
-			}
+			got := resultAfterCalls(l, 200, "'a b'", "'a ' * 30000", "'a b c'", "'a ' * 30000")
 			if got != "[[3,5],2]" {
 				t.Errorf("%q, with restores %t, gives %q", main, restores, got)
 			}
 		}
 	}
+}
+
+// fussyService counts the calls that it has answered. One that is no text fails it, after it has changed its state.
+const fussyService = `
+def serve(ballast):
+    seen = []
+    while True:
+        m = recv(timeout = 3, kind = "call")
+        if m == None:
+            return seen
+        seen.append(m.value)
+        reply(m.origin, m.value.upper())
+
+def main(args):
+    ballast = {i: [i] for i in range(%d)}
+    %s
+`
+
+func TestAFailedCallEndsNoServiceThatAllowsOthers(t *testing.T) {
+	const alone = "return serve(ballast)"
+	supervised := "listen([spawn(serve, ballast, watch = True, supervisor = supervisor(restarts = 1, parent = supervisor(restarts = %d)))])\n    return recv(kind = 'exit').value"
+	for name, c := range map[string]struct {
+		language, ballast uint32
+		allow             []string
+		main, want        string
+	}{
+		"unsupervised":                     {model.Semantics, 0, []string{"*"}, alone, `["a","b","c"]`},
+		"with much to copy":                {model.Semantics, 3000, []string{"bob"}, alone, `["a","b","c"]`},
+		"its supervisors have given up":    {model.Semantics, 0, []string{"*"}, fmt.Sprintf(supervised, 0), `["b","c"]`},
+		"its supervisors restart it":       {model.Semantics, 0, []string{"*"}, fmt.Sprintf(supervised, 1), `["c"]`},
+		"its owner's own error ends it":    {model.Semantics, 0, nil, alone, ""},
+		"it began under the earlier rules": {5, 0, []string{"*"}, alone, ""},
+	} {
+		for _, restores := range []bool{false, true} {
+			l := newLane(t)
+			l.checkpoint = restores
+			l.mark(0)
+			l.decide(job1, startUnder(t, c.language, fmt.Sprintf(fussyService, c.ballast, c.main), &reprisev1.JobSpec{Serves: "s", Allow: c.allow}))
+			if got := resultAfterCalls(l, 10, "'a'", "1", "'b'", "2", "'c'"); got != c.want {
+				t.Errorf("%s, with restores %t: it gives %q", name, restores, got)
+			}
+		}
+	}
+}
+
+func TestAFailedCallEndsNoServiceThatHoldsMegabytes(t *testing.T) {
+	knownbug.Fails(t, "the service has failed")
+	l := newLane(t)
+	l.mark(0)
+	l.decide(job1, startOf(t, fmt.Sprintf(fussyService, 30_000, "return serve(ballast)"), &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
+	if resultAfterCalls(l, 10, "1") == "" {
+		t.Error("the service has failed")
+	}
+}
+
+// resultAfterCalls sends job 1 a call each second, and returns its result after so many seconds. It restores every checkpoint.
+func resultAfterCalls(l *lane, seconds int, sent ...string) string {
+	for second := range seconds {
+		if second < len(sent) {
+			calls(1, sent[second])(l)
+		}
+		if l.run(); l.checkpoint {
+			l.restore()
+		}
+		l.mark(time.Second)
+	}
+	l.end()
+	got := "no end"
+	for _, in := range l.crossings {
+		if in.Cell == model.Grid && model.CellID(in.Source) == job1 {
+			for _, request := range requestsOf(l.t, in) {
+				got = request.GetEnded().GetResult().GetJson()
+			}
+		}
+	}
+	return got
 }

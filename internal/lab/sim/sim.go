@@ -76,6 +76,7 @@ type Coverage struct {
 	Taken        int `json:"results_taken"`
 	Scheduled    int `json:"scheduled_times"`
 	Withdrawn    int `json:"members_withdrawn"`
+	Undone       int `json:"calls_undone"`
 }
 
 // Add sums the coverage of runs.
@@ -107,6 +108,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Taken += other.Taken
 	c.Scheduled += other.Scheduled
 	c.Withdrawn += other.Withdrawn
+	c.Undone += other.Undone
 }
 
 // Run runs one seed. log, if not nil, receives the faults and the nodes' logs.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,12 +29,12 @@ var studyProgram = compiled("study.star", studySource)
 // firstStudySeed is past every seed that a test has pinned, so those keep their runs.
 const firstStudySeed = 10_000
 
-// studies reports whether this run also has an array, a job that waits for it, and a schedule.
+// studies reports whether this run also has an array, a job that waits for it, a schedule, and a service with a caller whose calls fail.
 func (w *world) studies() bool {
 	return w.seed >= firstStudySeed && w.seed%7 < 2 && w.rules == rules.Latest()
 }
 
-// submitStudy submits the next of those three, once the one before has its id.
+// submitStudy submits the next of those five, once the one before has its id.
 func (c *client) submitStudy() {
 	spec, plan := &reprisev1.JobSpec{OnFault: reprisev1.OnFault_ON_FAULT_ABORT, ReadableBy: []string{"owner-a", "owner-b"}}, new(journalpb.Plan)
 	switch {
@@ -43,10 +44,14 @@ func (c *client) submitStudy() {
 			items = append(items, fmt.Sprintf(`{"device":%q}`, deviceName(c.env.Rand().IntN(providers), 0)))
 		}
 		spec.Array, plan.Items = &reprisev1.Array{Size: uint32(len(items)), AtOnce: 3, Retries: 1}, strings.Join(items, "\n")
-	case len(c.study) == 3 || c.study[len(c.study)-1].job == nil:
+	case len(c.study) == 5 || c.study[len(c.study)-1].job == nil:
 		return
 	case len(c.study) == 1:
 		spec.After, spec.AfterAny, plan.Given = []uint64{c.study[0].job.Id}, true, []*journalpb.Given{{}}
+	case len(c.study) == 3:
+		spec.Serves, spec.Allow, spec.ArgsJson, plan = "fussy", []string{"*"}, `{"role":"serve"}`, nil
+	case len(c.study) == 4:
+		spec.Links, spec.ArgsJson, plan = []string{"fussy"}, `{"role":"pester"}`, nil
 	default:
 		spec.Schedule = &reprisev1.Timetable{Cron: "* * * * * *", TimeZone: "UTC", GraceSeconds: 1}
 		plan.Times, _ = timetable.Compile(spec.Schedule.Cron, spec.Schedule.TimeZone, time.Unix(0, int64(c.now()))) // Both are valid.
@@ -58,12 +63,12 @@ func (c *client) submitStudy() {
 // checkStudy demands that each result which a job took is its source's, with that job's faults, that a schedule accounts for every second,
 // and that no member which it has withdrawn gets to the end of its program.
 func (w *world) checkStudy(p *past) {
-	jobs, held := map[uint64]*reprisev1.Job{}, map[uint64]bool{}
+	jobs, began := map[uint64]*reprisev1.Job{}, map[uint64]rules.Set{}
 	err := rederive.Grid(context.Background(), &source{past: p}, 1, p.head.Chained, func(seal model.Seal, outcome *grid.Outcome) error {
 		for _, job := range outcome.Jobs {
 			if earlier := jobs[job.Id]; earlier == nil {
-				held[job.Id] = rules.Of(seal).HoldsScheduledMembers()
-			} else if earlier.Error == grid.Withdrawal && earlier.EndEpoch == 0 && job.EndEpoch != 0 && held[job.Id] {
+				began[job.Id] = rules.Of(seal)
+			} else if earlier.Error == grid.Withdrawal && earlier.EndEpoch == 0 && job.EndEpoch != 0 && began[job.Id].HoldsScheduledMembers() {
 				if w.result.Coverage.Withdrawn++; job.State != reprisev1.JobState_JOB_STATE_CANCELLED {
 					w.violated(Delivery, "job %d was withdrawn, and yet is %v", job.Id, job.State)
 				}
@@ -79,6 +84,9 @@ func (w *world) checkStudy(p *past) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(jobs)) {
 		job, results := jobs[id], evidence.ResultsTaken(jobs[id])
+		if began[id].UndoesFailedCalls() && (job.Spec.Serves == "fussy" || slices.Contains(job.Spec.Links, "fussy")) {
+			w.checkFailedCalls(job)
+		}
 		for i, from := range study.Sources(job) {
 			if source := jobs[from]; from == 0 {
 				continue
@@ -90,6 +98,15 @@ func (w *world) checkStudy(p *past) {
 			w.result.Coverage.Taken++
 		}
 	}
+}
+
+// checkFailedCalls demands that a call which fails neither ends its service nor leaves a trace in later answers.
+func (w *world) checkFailedCalls(job *reprisev1.Job) {
+	if job.State == reprisev1.JobState_JOB_STATE_FAILED {
+		w.violated(Containment, "a failed call has failed job %d: %s", job.Id, job.Error)
+	}
+	undone, _ := strconv.Atoi(job.Result.GetJson()) // Only the caller returns a number.
+	w.result.Coverage.Undone += undone
 }
 
 // checkSeconds allows for one job that is due, and has yet to start.

@@ -18,7 +18,7 @@ func TestStudiesKeepThePromises(t *testing.T) {
 			runs++
 		}
 	}
-	if min(covered.Taken, covered.Scheduled, covered.Outsiders) == 0 {
+	if min(covered.Taken, covered.Scheduled, covered.Undone, covered.Outsiders) == 0 {
 		t.Errorf("the runs are too tame: %+v", covered)
 	}
 }

@@ -85,7 +85,7 @@ Failing that, a clock that is behind the last epoch is the wrong one. Otherwise 
 | When a majority is | Logical time |
 |---|---|
 | Up to 250 ms ahead, or 5 s as a new leader takes over | Follows at once |
-| Further ahead | Waits for a hundredth of the gap, and at least 30 s, and then jumps. Windows that it jumps over are missed. |
+| Further ahead | Waits for a hundredth of the gap, and at least 30 s, and then jumps. Windows that it jumps over are missed. Meanwhile every device is idle, if they are over 5 s ahead, and so are most of the cluster's machines, and at least two. |
 | Behind | Runs 1% slow until they meet, which takes 4 days for an hour |
 | Ahead when the whole cluster starts | Jumps at once over a stop of up to five minutes. The limit is 30 days if no window is booked in the stop, after a recovery or restore, or before semantics 3. Otherwise it goes on from where it stopped, and waits as above. Until it jumps, or the clocks are set right, **every device is idle**. Windows that pass meanwhile fail their commands, and are refunded by an `agent_silent` fault about every 2.5 s. |
 | Behind its last epoch when the whole cluster starts | Goes on from 1 s after that epoch. If they are over 5 s behind, every device is idle until they are set right, or for 30 s. |

@@ -15,8 +15,13 @@ and now also has each system report the sleep. No real machine has been suspende
 
 **Cost.** Two system calls for each seal and each clock sample, and a round trip without seals after a wake.
 
-**Limits.** A virtual machine that is paused without its system's knowledge has not slept. When its clock is then set, that is a step, and time waits to jump as the manual says. Nothing on the machine tells it from a wrong clock.
-`TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` shows that, and is marked as a known bug.
+**Paused virtual machines.** One that is paused without its system's knowledge has not slept. When its clock is then set, that is a step, and nothing on the machine tells it from a wrong clock. Windows ran an hour late until the jump.
+Now a replica whose clock steps over 5 s ahead hears the others again, as after a sleep. Seals are doubted while a majority of the replicas is that far ahead, and so are most of the cluster's different clocks, and at least two. A step vouches for nothing, so time waits to jump as before.
+The tests are `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused`, `TestJobsGoOnAndDevicesWaitWhileEveryClockIsAhead` and `TestOnlyMostOfSeveralClocksPutTheTimeInDoubt`.
 
-**What failed for those.** We took a step of a replica's own clock for a wake, and doubted logical time whenever a majority was over 5 s ahead. That test then passed, and `TestJobsRunThroughWrongClocks` failed: no device gave a result while the clocks were wrong.
-With `reprise up`, one wrong clock would do that. It was dropped. [No fix can end the limit](../limits.md#paused-virtual-machines).
+**What that costs.** Devices used to run on while every clock was wrongly ahead, and `TestJobsRunThroughWrongClocks` demanded that. The two runs look the same, so one promise had to go. An idle device is refunded and named by `reprise cluster`, while a window that runs an hour late is a wrong answer.
+
+**What failed.** A first try doubted whenever a majority of the replicas was ahead. Under `reprise up` one wrong clock would then idle every device, and so would a bad time server that only the journal nodes use. After a true pause every right clock is ahead, so the workers' and agents' clocks now count too.
+This doubt is judged anew for each seal. The replicas answer before the other machines are heard, so a lasting one would outlive their word.
+
+**Limits.** Windows run late until most clocks have been set, and [on a single machine](../limits.md#paused-virtual-machines) until the jump.

@@ -20,8 +20,18 @@ func wrongForGood(w *world, skew time.Duration) {
 
 func TestJobsRunThroughWrongClocks(t *testing.T) {
 	for name, plant := range map[string]func(*world){
-		"all jump ahead": func(w *world) { wrongForGood(w, year) },
-		"all step back":  func(w *world) { wrongForGood(w, -time.Hour) },
+		"most journal nodes' jump ahead": func(w *world) {
+			w.net.After(1500*time.Millisecond, func() { w.setClocks(year, w.machines()[:w.replicas/2+1]) })
+		},
+		"one jumps ahead and one is down": func(w *world) {
+			w.net.After(1500*time.Millisecond, func() {
+				w.journals[0].Skew = year
+				w.journals[1].Kill()
+			})
+			w.net.After(faultsFor+7*time.Second, func() { w.journals[1].Start() })
+			w.linger = 7 * time.Second
+		},
+		"all step back": func(w *world) { wrongForGood(w, -time.Hour) },
 		"one is behind and one is down": func(w *world) {
 			w.net.After(1500*time.Millisecond, func() {
 				w.journals[2].Skew = -time.Hour
@@ -51,6 +61,29 @@ func TestJobsRunThroughWrongClocks(t *testing.T) {
 				t.Errorf("no device gave a result while clocks were wrong, after %d before", results)
 			}
 		})
+	}
+}
+
+// That is what a pause of every virtual machine looks like.
+func TestJobsGoOnAndDevicesWaitWhileEveryClockIsAhead(t *testing.T) {
+	t.Parallel()
+	for _, setRight := range []bool{false, true} {
+		w := newWorld(1, nil)
+		wrongForGood(w, year)
+		var results int
+		w.net.After(2*time.Second, func() { results = len(w.devices.acknowledged) })
+		if setRight {
+			w.net.After(2100*time.Millisecond, func() { w.setClocks(0, w.machines()) })
+		}
+		if violations := w.run().Violations; len(violations) > 0 {
+			t.Fatal(violations)
+		}
+		if behind := time.Duration(w.trueTime() - w.clocks.last); behind.Abs() > time.Second {
+			t.Errorf("logical time ends %v behind", behind)
+		}
+		if ran := len(w.devices.acknowledged) > results; ran != setRight {
+			t.Errorf("clocks set right: %t, devices ran: %t", setRight, ran)
+		}
 	}
 }
 

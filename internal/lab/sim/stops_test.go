@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 	"github.com/reprise-grid/reprise/test/tier"
 )
 
@@ -104,7 +103,6 @@ func TestNoWindowRunsLateAfterEveryMachineHasSlept(t *testing.T) {
 // No system counts the pause as a sleep, and each then sets its clock right.
 func TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, `a device is put to work 1h0m\S* late in true time`)
 	w := cast(0, map[time.Duration]string{500: "queues"})
 	w.net.After(time.Second, func() {
 		w.calm, w.clocks.skipped = false, time.Hour

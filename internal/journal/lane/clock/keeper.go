@@ -22,6 +22,8 @@ type Keeper struct {
 	roundTrips roundTrips
 	logical    logicalClock
 	sleep      sleep
+	// ownOffset is its wall clock less its uptime, when it last looked.
+	ownOffset model.Time
 }
 
 // NewKeeper takes an id that is the same on all nodes which read one clock, or 0.
@@ -90,8 +92,8 @@ func (k *Keeper) Note(node model.NodeID, m *meshpb.ClockSample) {
 	if !prompt && slices.Contains(k.log.Topology.Lanes[model.ControlLane].Replicas, uint32(node)) {
 		return
 	}
-	// Devices are waiting for the clocks to be set right, and so large a step back is no delay.
-	if w := k.clocks[node]; w != nil && k.logical.doubted {
+	// Devices may be waiting for the clocks to be set right, and so large a step back is no delay.
+	if w := k.clocks[node]; w != nil && (k.logical.doubted || w.wrong) {
 		w.offsets = slices.DeleteFunc(w.offsets, func(earlier model.Time) bool { return time.Duration(earlier-model.Time(m.Now))+uptime > briefStop })
 	}
 	k.clocks.add(node, model.Time(m.Now), k.logical.now(uptime), uptime)

@@ -20,6 +20,8 @@ type Pilot struct {
 	keeper   *Keeper
 	helm     helm
 	calendar calendar
+	// outrun says that most clocks were far ahead of logical time when it last knew them.
+	outrun bool
 }
 
 // Lead begins a term.
@@ -46,22 +48,27 @@ func (p *Pilot) Next(seal model.Seal, topology *journalpb.Topology) (model.Time,
 	first := !p.helm.steered || slept.waking
 	slept.waking = false
 	now, known := p.helm.steer(wall, seal.Time, uptime)
+	if late := now + model.Time(handoverLeeway); wall.known {
+		p.outrun = wall.least > late && p.keeper.clocks.mostAhead(late, p.ownClock(), uptime)
+	}
 	if known && first {
 		p.keeper.tell()
 	}
 	return now, known
 }
 
-// Doubted reports whether the time went on from a stop, and most clocks have not met it since.
-func (p *Pilot) Doubted() bool { return p.helm.doubted }
+// Doubted reports whether the time went on from a stop and most clocks have not met it since, or whether most have stepped far ahead of it.
+func (p *Pilot) Doubted() bool { return p.helm.doubted || p.outrun }
+
+func (p *Pilot) ownClock() ownClock { return ownClock{p.env.Self().Node, p.keeper.id, p.env.Now()} }
 
 // Inherit takes over the doubt of an earlier leader's seal.
 func (p *Pilot) Inherit(seal model.Seal) { p.helm.doubted = p.helm.doubted || seal.Doubted }
 
 func (p *Pilot) wallTime(seal model.Seal, topology *journalpb.Topology) (wallTime, time.Duration) {
 	p.keeper.watchForSleep()
-	own, uptime := p.env.Now(), p.env.Uptime()
-	wall := p.helm.consult(p.keeper.clocks, topology.Lanes[model.ControlLane].Replicas, ownClock{p.env.Self().Node, p.keeper.id, own}, seal.Time, uptime)
+	uptime := p.env.Uptime()
+	wall := p.helm.consult(p.keeper.clocks, topology.Lanes[model.ControlLane].Replicas, p.ownClock(), seal.Time, uptime)
 	wall.vouched = max(model.Time(topology.TrueTime), p.keeper.sleep.vouched)
 	return p.consultCalendar(seal, p.helm.await(wall, uptime), uptime), uptime
 }

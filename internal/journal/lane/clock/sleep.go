@@ -15,7 +15,7 @@ type sleep struct {
 	total time.Duration
 	// vouched is the logical time with them counted.
 	vouched model.Time
-	// waking says that it has sealed nothing since. Until then it tells no agent the time.
+	// waking says that it has sealed nothing since the last, or since its clock stepped ahead. Until then it tells no agent the time.
 	waking bool
 }
 
@@ -24,12 +24,19 @@ func (k *Keeper) watchForSleep() {
 	s, uptime := &k.sleep, k.env.Uptime()
 	slept := k.env.Slept() - s.total
 	if slept <= clockTolerance {
+		k.watchForStep()
 		return
 	}
-	*s = sleep{total: s.total + slept, vouched: s.vouched, waking: true}
-	clear(k.clocks)
+	s.total, k.ownOffset = s.total+slept, 0
 	if k.logical.known {
 		s.vouched, k.logical.doubted = max(s.vouched, k.logical.now(uptime))+model.Time(slept), true
 	}
+	k.listenAgain()
+}
+
+// listenAgain forgets the others' clocks, and asks for them.
+func (k *Keeper) listenAgain() {
+	k.sleep.waking = true
+	clear(k.clocks)
 	k.tell()
 }

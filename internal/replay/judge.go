@@ -118,7 +118,7 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 		}
 	}
 	for _, job := range actual.Jobs {
-		if job.Parent != 0 && slices.Contains(job.Faults, j.faultID) { // The fault may list only its array.
+		if job.Parent != 0 && slices.Contains(job.Faults, j.faultID) || j.fault != nil && grid.OmitsFaults(job) { // The fault may list only its array, or its source.
 			j.excuse(job.Id, "heir")
 		}
 	}

@@ -1,11 +1,15 @@
-# Many failures hid an array's first fault
+# Many failures hid an array's first fault from its dependents
 
-**How it showed.** A device failed under an array's first item, and 260 others then failed by themselves. A search by that device's faults missed a later dependent, and the members of a dependent array.
+**How it showed.** After 260 members of an array had crashed, a job that then waited for the array lacked the first faults. A search by one of those missed it, and the members of dependent arrays too.
 
-**Found by.** An independent tester (a model).
+**Cause.** A job lists its last 256 faults, and an heir gets only those that its source still lists.
 
-**Cause.** A job lists its last 256 faults, and only that list is inherited.
+**Fix.** A job that has sources and a full list has `faults_omitted`, and meets every condition on faults, as one with `devices_omitted` does for devices. A what-if replay counts it as an heir.
 
-**Fix.** None. Keeping devices' faults longest needs more saved state, since the grid forgets what a fault was ten minutes after it.
+The mark is derived, and not stored: whoever inherits from a full list has a full list too. So it changes no replayed rule, and also mends searches of the past.
 
-**Test.** `TestALateDependentInheritsTheFirstOfAnArraysManyFaults`, marked as expected to fail.
+**Rejected.** Naming the heir in every fault's scope would be exact, but an array of 100,000 failures would then cost as many records for each dependent, in one epoch.
+
+**Tests.** `TestASearchByAnyOfAnArraysManyFaultsFindsItsLateDependents` and `TestALateDependentInheritsTheFirstOfAnArraysManyFaults`.
+
+**Cost and limits.** Such a job is also found by faults that never reached it. `reprise faults` still lists only the jobs that a fault names.

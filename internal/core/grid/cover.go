@@ -153,6 +153,12 @@ func markedAlike(a, b *reprisev1.JobSpec) bool {
 // ListedFaults is the most that a job lists of its faults.
 const ListedFaults = maxJobFaults
 
+// OmitsFaults reports whether a job may be the heir of faults whose scopes do not name it. An heir gets only those that its source
+// still lists. If that list was full, so is its own, and so are those of its members and heirs.
+func OmitsFaults(job *reprisev1.Job) bool {
+	return len(job.Faults) >= ListedFaults && (len(job.Spec.GetAfter()) > 0 || job.Spec.GetArray().GetRetryOf() != 0 || job.Parent != 0)
+}
+
 // exposeMember follows the start of a member that has its array's faults.
 func (g *Grid) exposeMember(j *job) {
 	for _, id := range j.info.Faults {

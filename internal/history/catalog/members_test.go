@@ -224,7 +224,29 @@ func TestMembersHaveFaultsThroughTheirArray(t *testing.T) {
 			t.Fatalf("of %d faults, the member has %d, and the last is %v", len(all), len(inherited), all[0])
 		}
 		first := all[failures-1]
-		if got := found(t, l.c.store, "ada", []string{fmt.Sprint("fault = ", first.Id)}, 100); !slices.Equal(got, []uint64{second, first.Affected[0].Job, 2}) {
+		if got := found(t, l.c.store, "ada", []string{fmt.Sprint("fault = ", first.Id)}, 100); !slices.Equal(got, []uint64{member + 1, member, second, first.Affected[0].Job, 2}) {
+			t.Errorf("a search for the first fault finds %v", got)
+		}
+		saveAll(t, l.c.store)
+	}
+}
+
+func TestASearchByAnyOfAnArraysManyFaultsFindsItsLateDependents(t *testing.T) {
+	const failures = grid.ListedFaults + 10
+	const late, later = failures + 3, failures + 5
+	l := newLab(t)
+	l.array(new(reprisev1.JobSpec), append(slices.Repeat([]string{`{"fails":1}`}, failures-1), `{}`)...)
+	l.run(100)
+	for _, source := range []uint64{2, late} {
+		l.array(&reprisev1.JobSpec{After: []uint64{source}, AfterAny: true}, `{}`)
+		l.run(20)
+	}
+	l.array(new(reprisev1.JobSpec), `{}`)
+	l.run(20)
+	first := l.faults("ada", 0)[failures-2]
+	for range 2 {
+		got := found(t, l.c.store, "ada", []string{fmt.Sprint("fault = ", first.Id), "fault.reason = program_error"}, 100)
+		if !slices.Equal(got, []uint64{later + 1, later, late + 1, late, first.Affected[0].Job, 2}) {
 			t.Errorf("a search for the first fault finds %v", got)
 		}
 		saveAll(t, l.c.store)

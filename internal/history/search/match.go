@@ -137,8 +137,9 @@ func (s *Search) useMeets(use value, conditions []*condition) bool {
 	})
 }
 
+// faultMeets likewise holds for the faults that a job may have inherited unnamed.
 func (s *Search) faultMeets(id value, conditions []*condition) bool {
-	return allHold(conditions, func(to *sink) {
+	return len(id) == 0 || allHold(conditions, func(to *sink) {
 		switch to.field {
 		case faultField:
 			to.take(to.field, id)
@@ -168,6 +169,8 @@ func (s *Search) Matches(job *reprisev1.Job) bool {
 			for _, node := range values[to.field] {
 				to.leaf(node)
 			}
+		} else if to.field == faultField && grid.OmitsFaults(job) {
+			to.put(nil)
 		} else {
 			if plainFields[to.field](job, to); to.field == faultField && len(job.Faults) >= grid.ListedFaults {
 				to.ids(s.src.FaultsOf(job.Id)...)

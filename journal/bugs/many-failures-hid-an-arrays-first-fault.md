@@ -1,6 +1,8 @@
-# Many failures hid an array's first fault from its dependents
+# Many failures hid an array's first fault
 
-**How it showed.** After 260 members of an array had crashed, a job that then waited for the array lacked the first faults. A search by one of those missed it, and the members of dependent arrays too.
+**How it showed.** A device failed under an array's first item, and 260 others then failed by themselves. A search by that device's faults missed a later dependent, and the members of a dependent array.
+
+**Found by.** An independent tester (a model).
 
 **Cause.** A job lists its last 256 faults, and an heir gets only those that its source still lists.
 
@@ -8,7 +10,7 @@
 
 The mark is derived, and not stored: whoever inherits from a full list has a full list too. So it changes no replayed rule, and also mends searches of the past.
 
-**Rejected.** Naming the heir in every fault's scope would be exact, but an array of 100,000 failures would then cost as many records for each dependent, in one epoch.
+**Rejected.** Naming the heir in every fault's scope would be exact, but an array of 100,000 failures would then cost as many records for each dependent, in one epoch. Keeping devices' faults longest needs more saved state, since the grid forgets what a fault was ten minutes after it.
 
 **Tests.** `TestASearchByAnyOfAnArraysManyFaultsFindsItsLateDependents` and `TestALateDependentInheritsTheFirstOfAnArraysManyFaults`.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 	"github.com/reprise-grid/reprise/internal/lab/heirs"
 )
@@ -47,6 +48,8 @@ type gridLog struct {
 	numbers map[string]int
 	// windows holds each device's granted windows that have not ended, in order, and ended its latest that have.
 	windows, ended [][]window
+	// gaps holds those that the providers saw, by device.
+	gaps map[int][]load.Gap
 	// failedAt holds the time of each device's latest failure.
 	failedAt map[int]int64
 	// unlogged counts the injected failures that no fault has matched yet, by their devices.
@@ -66,11 +69,14 @@ func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
 		windows: make([][]window, len(c.Plan.Devices)), ended: make([][]window, len(c.Plan.Devices)),
-		failedAt: map[int]int64{}, unlogged: map[string]int{},
+		gaps: map[int][]load.Gap{}, failedAt: map[int]int64{}, unlogged: map[string]int{},
 		faults: map[uint64]map[int]bool{}, owed: map[member]uint64{}, sweeping: map[member]uint64{}, heirs: heirs.New(),
 	}
 	for device := range c.Plan.Devices {
 		g.numbers[c.Plan.DeviceName(device)] = device
+	}
+	for _, gap := range c.Outcome.Gaps {
+		g.gaps[gap.Device] = append(g.gaps[gap.Device], gap)
 	}
 	for _, devices := range c.Outcome.Downs {
 		var names []string
@@ -161,8 +167,7 @@ func (g *gridLog) scopeChange(block *reprisev1.Block, change *reprisev1.ScopeCha
 	switch {
 	case j == nil:
 	case change.Affected != nil:
-		listed := map[uint64]reprisev1.Action{j.ID: change.Affected.Action, change.Affected.ThroughJob: change.Affected.Action}
-		_, named := g.named(g.faults[m.fault], listed, 0)[j.ID]
+		named := g.namedLate(g.faults[m.fault], j.ID, change.Affected.ThroughJob)
 		if through := g.byID[change.Affected.ThroughJob]; through != nil && !through.scopes[m.fault] {
 			named = false
 		}
@@ -347,7 +352,7 @@ func (g *gridLog) holders(devices map[int]bool, now, before int64) map[uint64]bo
 func (g *gridLog) named(failed map[int]bool, listed map[uint64]reprisev1.Action, now int64) map[uint64]bool {
 	named := map[uint64]bool{}
 	for id, j := range g.live {
-		if slices.ContainsFunc(g.Plan.SlotDevices(j.Class, j.Slot), func(device int) bool { return failed[device] }) {
+		if g.uses(j, failed) {
 			named[id] = false
 		}
 	}
@@ -366,4 +371,26 @@ func (g *gridLog) named(failed map[int]bool, listed map[uint64]reprisev1.Action,
 		}
 	}
 	return named
+}
+
+// namedLate is named for one job that a fault reaches after its first record, perhaps through another of its group.
+// An outage reaches thousands so, and none of them may cost a look at every job.
+func (g *gridLog) namedLate(failed map[int]bool, id, through uint64) bool {
+	j := g.live[id]
+	if j == nil {
+		return false
+	}
+	causes := []*job{j}
+	if t := g.live[through]; t != nil && t.Class == j.Class && t.Owner == j.Owner && g.Plan.Classes[t.Class].OnFault == workload.AbortOwner {
+		causes = append(causes, t)
+	}
+	if slices.ContainsFunc(causes, func(cause *job) bool { return g.uses(cause, failed) }) {
+		return true
+	}
+	holders := g.holders(failed, 0, math.MaxInt64)
+	return slices.ContainsFunc(causes, func(cause *job) bool { return holders[cause.ID] })
+}
+
+func (g *gridLog) uses(j *job, devices map[int]bool) bool {
+	return slices.ContainsFunc(g.Plan.SlotDevices(j.Class, j.Slot), func(device int) bool { return devices[device] })
 }

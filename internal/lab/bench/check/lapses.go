@@ -15,10 +15,10 @@ const lapseReach = int64(15 * time.Second)
 // device stand idle in such a job's window, whose results then count against the limit on idle time.
 // The jobs enter no scope here, so none may be told or lose a reservation in this fault's name.
 func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
-	var devices []int
+	devices := map[int]bool{}
 	for _, name := range f.Devices {
 		if device, ours := g.numbers[name]; ours {
-			devices = append(devices, device)
+			devices[device] = true
 		}
 	}
 	listed := map[uint64]bool{}
@@ -28,7 +28,7 @@ func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 			continue
 		}
 		listed[j.ID] = true
-		if !slices.ContainsFunc(g.Plan.SlotDevices(j.Class, j.Slot), func(device int) bool { return slices.Contains(devices, device) }) {
+		if !g.uses(j, devices) {
 			g.violation(Containment, "no rule lets fault %d list job %d, which uses none of its devices", f.Id, j.ID)
 		}
 	}
@@ -43,10 +43,13 @@ func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 		// The grid's calendar is blind to faults, so a lapse also lists the windows that wait for a device that is down.
 		failedAt := g.failedAt[gap.Device]
 		wasDown := gap.Start < failedAt && max(failedAt, now-lapseReach) < gap.End
-		return slices.Contains(devices, gap.Device) &&
-			(wasDown || slices.ContainsFunc(g.ended[gap.Device], lostIt) || slices.ContainsFunc(g.windows[gap.Device], lostIt))
+		return wasDown || slices.ContainsFunc(g.ended[gap.Device], lostIt) || slices.ContainsFunc(g.windows[gap.Device], lostIt)
 	}
-	if !g.NodeFaults && !slices.ContainsFunc(g.Outcome.Gaps, seen) {
+	explained := g.NodeFaults
+	for device := range devices {
+		explained = explained || slices.ContainsFunc(g.gaps[device], seen)
+	}
+	if !explained {
 		g.violation(Containment, "fault %d in epoch %d has no cause: no node failed, and no device stood idle in its jobs' windows: %s", f.Id, block.Epoch, f.Detail)
 	}
 }

@@ -1,6 +1,7 @@
 package commands
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,7 +18,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/node"
 )
 
-func newBenchCommand() *cobra.Command {
+func newBenchCommand() *cobra.Command { return benchCommand(bench.Run) }
+
+func benchCommand(run func(context.Context, bench.Options) (*bench.Report, error)) *cobra.Command {
 	var (
 		options         bench.Options
 		scale, duration float64
@@ -53,7 +56,7 @@ func newBenchCommand() *cobra.Command {
 			if err := prepareBench(command, &options); err != nil {
 				return err
 			}
-			report, err := bench.Run(command.Context(), options)
+			report, err := run(command.Context(), options)
 			if report == nil {
 				return err
 			}

@@ -140,6 +140,8 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newBenchSiteCommand(),
 		newBenchStationCommand(),
+		newBenchMachineCommand(),
+		newBenchRehearsalCommand(),
 		newBenchLoopsCommand(),
 		newAuditCommand(),
 		newSimCommand(),

@@ -194,7 +194,7 @@ func (r *run) offer(ctx context.Context) (err error) {
 	}
 	r.say("submitting the first jobs")
 	r.evidence.Outcome, err = generator.Run(ctx, load.Hooks{Ready: r.checkpoint, Running: r.accompany})
-	if err != nil && !r.cluster.owned {
+	if err != nil && !r.cluster.owned && r.StopNodes == nil {
 		r.say("cancelling the jobs that are left")
 		generator.Abandon(context.WithoutCancel(ctx))
 	}
@@ -337,8 +337,12 @@ func (r *run) countReplayWorkers(status *reprisev1.GetClusterResponse) {
 			}
 		}
 	}
-	if r.ReplayWorkers == 0 && r.Sites > 0 && r.Sites != len(liveWorkers) {
-		r.replayWorkers, r.replayMachines = r.Sites, r.cluster.replayMachines()
+	sites := r.Sites
+	if sites == len(liveWorkers) {
+		sites-- // A load that needs sites is too large to replay here.
+	}
+	if r.ReplayWorkers == 0 && sites > 0 {
+		r.replayWorkers, r.replayMachines = sites, r.cluster.replayMachines()[:sites]
 		return
 	}
 	if r.replayWorkers = r.ReplayWorkers; r.replayWorkers == 0 {

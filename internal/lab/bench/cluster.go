@@ -254,14 +254,17 @@ func allLed(status *reprisev1.GetClusterResponse) bool {
 	return !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return lane.Leader == "" })
 }
 
-// awaitStatus returns the first status that passes a test.
+// awaitStatus returns the first status that passes a test. It gives up after clusterWait, but not while a cluster that is that far behind catches up.
 func awaitStatus(ctx context.Context, api *client.Client, what string, test func(*reprisev1.GetClusterResponse) bool) (*reprisev1.GetClusterResponse, error) {
+	var behind backlog
 	for began := time.Now(); ; {
 		status, err := client.CallSlow(ctx, api, statusWait, client.API.GetCluster, &reprisev1.GetClusterRequest{})
 		if err != nil || test(status) {
 			return status, err
 		}
-		if time.Since(began) > clusterWait {
+		if behind.shrinks(status) {
+			began = time.Now()
+		} else if time.Since(began) > clusterWait {
 			return nil, fmt.Errorf("waited %v for %s; the cluster is at epoch %d, has verified %d, and reports: %s",
 				clusterWait, what, status.Epoch, status.VerifiedEpoch, strings.Join(status.Problems, "; "))
 		}
@@ -269,6 +272,16 @@ func awaitStatus(ctx context.Context, api *client.Client, what string, test func
 			return nil, err
 		}
 	}
+}
+
+// backlog follows the epochs that were not verified when a wait began.
+type backlog struct{ verified, through uint64 }
+
+func (b *backlog) shrinks(status *reprisev1.GetClusterResponse) bool {
+	before := b.verified
+	b.through = cmp.Or(b.through, status.Epoch)
+	b.verified = max(before, min(status.VerifiedEpoch, b.through))
+	return b.verified > before
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

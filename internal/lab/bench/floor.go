@@ -25,7 +25,7 @@ type FloorOptions struct {
 	Floor bool
 	// Stations has, for a given cluster, the address of the station on each node's machine.
 	Stations map[string]string
-	// StopNodes, if set, stops a given cluster.
+	// StopNodes, if set, stops a given cluster that serves only this run.
 	StopNodes func(context.Context) error
 }
 

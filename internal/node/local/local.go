@@ -34,6 +34,8 @@ type Cluster struct {
 	Binary string
 	// Detach lets nodes outlive this process.
 	Detach bool
+	// Apart says that the nodes have machines of their own, so those started here take all its cores, and the others are not expected here.
+	Apart bool
 	// Dial, if set, returns the address that one node should use for a journal node.
 	Dial func(from, to model.NodeID, address string) string
 	// Flags, if set, returns more flags for a node's command.
@@ -104,7 +106,9 @@ func (c *Cluster) StartNode(id model.NodeID) error {
 		// With two threads, a commit's steps wait behind callers' requests and the disk's syncs.
 		share = max(share, min(4, runtime.GOMAXPROCS(0)/2))
 	}
-	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ()...)
+	if !c.Apart {
+		command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ()...)
+	}
 	for _, j := range c.Journals {
 		if c.Dial != nil && config.ID(j.Name) != id {
 			command.Args = append(command.Args, "--dial", j.Name+"="+c.Dial(id, config.ID(j.Name), j.Mesh))
@@ -153,7 +157,7 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 	defer api.Close()
 	for {
 		for _, id := range c.Nodes() {
-			if c.PID(id) == 0 {
+			if !c.Apart && c.PID(id) == 0 {
 				return c.stopped(id)
 			}
 		}

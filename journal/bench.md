@@ -47,7 +47,7 @@ layer, and the benchmark creates a file to switch it on. This is the one fault t
 - Of the checks on `corvane` at scale 0.5 for 30 s, the grid's log took 0.1 s, every job's inputs 0.3 s, the sample 3.4 s and the replay nearly 10 s. So the log checks were left alone.
   At ten times the load on separate machines, all checks then took 121 s after a run of 20, of which about 33 were the replay. The rest was not broken down, but every query went to one
   journal node, eight at a time, and waited for its own round trips. Queries now go to all nodes, 128 at a time, each is fetched while it is checked, and the longest logs begin first.
-  The same jobs and messages are checked. On one machine, twice the load for 14 s then took 7.0 s to replay and 3.6 s for the logs; ten times has not been timed again.
+  The same jobs and messages are checked. On one machine, twice the load for 14 s then took 7.0 s to replay and 3.6 s for the logs.
 - Providers woke every millisecond. They now sleep until their next result, and wake on whole milliseconds, so as to share wake-ups. That cannot help devices that have
   a result in every millisecond: side by side on `corvane` at scale 0.25, the generator took 0.41 cores before and 0.43 after. With node faults it went from 0.50 to 0.37,
   since only the links that a fault can touch now have proxies. Longer ticks would save frames, but add to the waits.
@@ -79,3 +79,20 @@ All six checks passed in each. The first four rows are of commit 858ab09, the fi
 
 Drawing a result takes 100 ns (`BenchmarkResults`), so the generator's cores go mostly to its agents, TLS and, with node faults, the
 proxies. Most of the checking time is the full replay.
+
+## The checks at ten times the load
+
+No check finished in the last runs at ten times the load. Four cores cannot carry its messages, so [this workload](experiments/thin-corvane.json) keeps `corvane`'s jobs, devices, windows and outage, with a hundredth of the results and two to four processes in a small job.
+Each row is one run of 20 s with `--outside-faults`, and passed all six checks. The last had one journal node and two workers; with three of each, the cluster itself broke down.
+
+| Scale | Jobs | Windows | Replay, s | The grid's log | Every job's inputs | The sample |
+|---|---|---|---|---|---|---|
+| 5, before | 26,731 | 323,803 | 5.5 | 15.6 | 3.0 | 0.2 |
+| 5 | 28,529 | 327,901 | 6.5 | 0.5 | 3.9 | 0.3 |
+| 10 | 52,531 | 768,723 | 25.0 | 2.3 | 7.1 | 0.5 |
+
+- [The fourth check grew as a square](bugs/the-containment-check-grew-as-a-square.md). A lapse also scanned the gaps of every device, and now reads only its own.
+- If the sites were as many as the live workers, the generator replayed the whole grid alone. Now one site fewer does.
+- The checks waited two minutes for the last epoch to be verified. They now wait as long as that backlog shrinks.
+
+What grows with messages was only read: the sample has a fixed budget, a replay bounds what it reads ahead, and the other queries are one or two for each job. Queries whose blocks have left the cache were not timed at this scale.

@@ -71,7 +71,7 @@ New leaders fell from 28 and 29 in 20 s to 8, 3 and 3 in 30 s.
 - **Cores.** Workers take 76 to 80, and journal nodes 55 to 58. `mix` alone was 37% of one worker's profile. So three copies of the cells nearly use up the 80 that were the aim.
 - **The median.** A commit takes about 10 ms through a loaded tunnel, and an unlinked route 22. A linked one takes 60, and the split job's 86 to 101 in the two better runs. The second release had 14, 46 and 69, with two copies, no gate and other machines.
 - **The tail.** Each move of a lead still costs 0.3 to 4 s, and the burst makes weak leaders lose theirs.
-- **The benchmark's fourth check** scans all live jobs for each job that enters a fault's scope late. At this scale it had not finished after two minutes on one core, with the cluster idle, and the run was stopped.
+- **The benchmark's fourth check** had not finished after two minutes, and the run was stopped. [That is fixed](bench.md#the-checks-at-ten-times-the-load).
 
 ## Elections on real links
 

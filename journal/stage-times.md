@@ -15,7 +15,7 @@ The benchmark takes the differences between the nodes' usage reports, which also
 |---|---|
 | Cost | 14 ns to record a time (`BenchmarkTook`), and a reading of the clock. `corvane --scale 0.1` on two lanes recorded 19,000 a second: about a thousandth of a core. |
 | Seeds | Nothing reads the histograms to decide anything. Three seeds gave the same counts as `794c98bf`, in every figure of the simulator's report. |
-| Earlier nodes | The only new fields are in a usage report, which an earlier node passes on unread. Its own stages are then missing. |
+| Earlier nodes | The only new fields are in a usage report, which a node of `794c98bf` passed on unread in a mixed cluster. Its own stages are then missing. |
 
 ## Options
 

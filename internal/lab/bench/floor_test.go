@@ -18,6 +18,11 @@ func TestTheFloorHasTheRunsRoundTrip(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.SetDuration(3)
+	// The generator would wait long for the replies to inputs that an ended job rejects.
+	w.Events = nil
+	for _, c := range w.Classes {
+		c.LifetimeS = 0
+	}
 	const trip = 10 * time.Millisecond
 	report, err := Run(t.Context(), Options{
 		Workload: w, Binary: os.Args[0], Shape: local.Shape{Lanes: 2}, RoundTrip: trip, OutsideFaults: true,

@@ -33,6 +33,7 @@ from, and *early trials* are the measurements behind it.
 | [invariants](invariants.md) | What a replica must keep where it goes beyond Raft, and how the simulator checks that |
 | [census](census.md) | Which reports a starting replica may count together, and the model of its guard |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
+| [saved-before-serving](saved-before-serving.md) | Waiting wherever an old disk could hide a commit, and what that costs |
 | [repair](repair.md) | Replacing a silent journal node, leases to stop, and the model of replacements |
 | [even-lanes](even-lanes.md) | Starting four or six replicas without one, and the designs that the model refuted |
 | [recovery](recovery.md) | One decision for all lanes after a lost majority |
@@ -91,6 +92,7 @@ from, and *early trials* are the measurements behind it.
 | [agent](agent.md) | One driver interface, late results, and commands that run at most once |
 | [leases](leases.md) | Giving each window to one incarnation of an agent, so that no command runs twice or late |
 | [provider-kits](provider-kits.md) | Kits for providers, an agent for Qiskit backends, and devices that describe themselves |
+| [native-gates](native-gates.md) | How a vendor's own gates reach its device unchanged |
 | [isolated-simulators](isolated-simulators.md) | Why simulators run in a process that can be killed |
 | [circuits](circuits.md) | Running the OpenQASM that Qiskit really exports |
 | [sweeps](sweeps.md) | A circuit and an array of values as one command, on one device or several |

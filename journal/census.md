@@ -38,7 +38,7 @@ It asks the product's own `tally` whether enough have been heard.
 | 3 or 5 | 1 or 2 | under 2 million | holds |
 | 3 to 4, and back | 1 | about 2 million | holds |
 
-Each of 22 planted bugs breaks it. It takes Raft as given, and takes other decisions and censuses to be right, which is an induction on the first failure. It has one absence and one change, opens an absence in one step, and leaves out founding and damaged logs.
+Each of 25 planted bugs breaks it. It takes Raft as given, and takes other decisions and censuses to be right, which is an induction on the first failure. It has one absence and one change, opens an absence in one step, and leaves out founding and damaged logs.
 A second model has [disks from before several changes](repair.md#nodes-that-return-and-old-disks).
 
 ## What failed
@@ -70,19 +70,19 @@ promoted or removed, the table applies to both the old voters and the new.
 | 1 replica | A worker running. In lane 0, also a wait of 1.5 s, in which the nodes of a cluster that has grown can dial it. |
 | 3 replicas; or 5, of which two or more restart | All running |
 | One of 5 restarts, or a new node joins | All voters running; or a current majority with the leader, and a wait of 2.5 s. That relies on monotonic clocks that keep running while a process is paused. |
-| One of 4 or 6 is silent, and no replica is moving | All other undrained journal nodes and a worker running, and a wait of 2.5 s. They [depose](even-lanes.md) a leader that none of them hears. |
+| One of 4 or 6 is silent, and no replica is moving | All other journal nodes and a worker running, and a wait of 2.5 s. They [depose](even-lanes.md) a leader that none of them hears. |
 | The missing replicas are absent or lost | All the others running |
 
 A lane refuses to start if a majority is known to be stale: damaged, or empty while a peer holds committed entries. A new lane's replicas first sync a mark, which a wiped disk lacks. One
 that is added later waits 300 ms for that, and then begins with any majority whose processes are older than the lane.
 
 **Witnesses** guard against disks that are all old or all empty. Every journal node, and the five lowest-numbered workers, keeps how far each lane has got and who its members are. When half or more
-of a lane's replicas start together, they ask the witnesses. They adopt a later membership, and refuse to start if a witness saw a commit that they lack. All but one of the other journal nodes in their
-topology or `reprise.toml` must answer, unless lost. [Most workers](bugs/a-lane-that-grew-onto-drained-nodes-forked.md) can answer for those that are drained, and none need answer beside an absence and a voter that has been running. A worker must answer too, if one of those does not or the lane has under 3 replicas. They wait 2 s for more, unless all those and two workers have answered.
+of a lane's replicas start together, they ask the witnesses. They adopt a later membership, and refuse to start if a witness saw a commit that they lack. Every other journal node in their
+topology or `reprise.toml` must answer, [drained or not](saved-before-serving.md), unless lost. None need answer beside an absence and a voter that has been running. A worker must answer too, if a voter does not or the lane has under 3 replicas. They wait 2 s for more, unless two workers have answered.
 
-From semantics 2, a replica that is silent for 1 s is **absent**, once two or three witnesses outside the lane have recorded it. The others can then restart without it, while those witnesses are up and at most one is
-stale. It takes part again once all the others, or two witnesses, have recorded its return. One that dies as the others restart must be declared **lost** by an operator. That counts its disk among the minority,
-until a replica restarts or hears from it.
+From semantics 2, a replica that is silent for 1 s is **absent**, once witnesses outside the lane have recorded it, of which two would outlast any minority of the voters' machines, and any zone. The others can then restart without it, while all of those witnesses but one have
+run on. It takes part again once all the others, or two witnesses, have recorded its return. One that dies as the others restart must be declared **lost** by an operator. That counts its disk among the minority,
+until a replica restarts or hears from it. It takes effect once half of the workers that were witnesses have answered: at least two, and at most three.
 
 | Damage | Result |
 |---|---|
@@ -103,4 +103,4 @@ Beyond a stale minority, only witnesses can notice old disks. More than five wor
 |---|---|
 | A sole replica is rolled back | the copy is newer than what the answering workers last heard: up to 1.2 s before the stop, or 6.2 s if they restarted too |
 | A sole replica is wiped or rolled back | every worker that answers has lost or rolled back its disk as well |
-| Old replicas return after the lane grew or moved | neither their disks nor their `reprise.toml` name two of the later replicas (one, if the lane had four or six), or they name them as drained and most workers know no better, and no later replica, and no worker that remembers, reaches them within the wait. They then serve until a client, agent, node or archive that saw the growth reaches them, and stop for good. |
+| Old replicas return after the lane grew or moved | neither their disks nor their `reprise.toml` name any of the later replicas, and no later replica, and no worker that remembers, reaches them within the wait. They then serve until a client, agent, node or archive that saw the growth reaches them, and stop for good. |

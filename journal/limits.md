@@ -15,7 +15,7 @@ program the same files, clocks and messages, and demand different things of it. 
 | A false word of a loss | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAFalseWordOfALossCostsEntriesOnlyBesideAStaleDisk` |
 | The end of an absence | [Lost machines](lost-machines.md#absences) | `TestAbsentReplicaStandsInAndIsThenWaitedFor`, `TestAnAbsenceThatCannotEndNamesTheCommandThatEndsIt` |
 | A growth that nobody saw | [The census](census.md#what-goes-unnoticed) | `TestGrownLaneIsNotForkedByItsFounders`, without witnesses |
-| Drained nodes that are down | [Its bug](bugs/a-restart-beside-drained-spares-needs-every-worker.md) | `TestDeadDrainedNodesHoldUpNoStartThatLacksOneWorker` |
+| Spares that are down | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAfterAPowerCutDeadSparesMustBeNamed` |
 | Clocks that are ahead at a start | [Clocks](clocks.md#what-remains) | `TestAClusterThatStartsBelievesOnlyALikelyStop` |
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
@@ -26,7 +26,7 @@ program the same files, clocks and messages, and demand different things of it. 
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
 | A counter and a checkpoint | [Scripts](../docs/scripts.md#resuming) | `test_a_resume_in_place_gives_what_an_unbroken_run_would`, with a counter after the last request |
 
-The tests of one copy, replaced folders, a false word, an absence, a growth and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
+The tests of one copy, replaced folders, a false word, an absence, a growth, spares and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
 
 ## A copy of a whole cluster
 
@@ -72,45 +72,38 @@ With one machine unheard, three replicas give 1 + 1 < 2 and five give 1 + 2 < 3,
 Going on is right in the first and loses an input in the second. A witness would have to save each commit before it is acknowledged, which makes it a replica. So the operator says which run it is.
 
 **The proof covers odd numbers only.** Four or six replicas satisfy the inequality with one unheard, and [go on unaided](even-lanes.md).
-A machine whose [absence](lost-machines.md#absences) was saved before the stop holds up nobody.
+A machine whose [absence](lost-machines.md#absences) was saved holds up nobody, unless its witnesses stop too.
 
 ## A false word of a loss
 
 `cluster lost` exists to tell the two runs above apart, since no node can. If it is given in the second, the nodes have the disks, messages and command of the first, where they must go on.
-They refuse it only where the runs differ: some replica hears the node, even through another, or a witness saw a commit that their logs lack. That bounds the loss only if a worker that is a witness heard the leader to the end, and answers before the lane goes on, which does not wait for it.
+They refuse it only where the runs differ: some replica hears the node, even through another, or a witness saw a commit that their logs lack. That bounds the loss only if a worker that is a witness heard the leader to the end, and is among [the half that the lane waits for](saved-before-serving.md#the-rule).
 The bound is then about a second for every ten witnesses, and 5 s more if that worker has restarted. Otherwise there is none: journal nodes are told only of new terms and members.
 
 ## The end of an absence
 
 Let A be absent, and let the lane go on with A and B once some set S of other nodes has saved the end, while C is silent. In one run that happens, A falls silent, and B and all of S are put back to copies from before.
-In the other, A has been dead all along, and B and S merely restart. C and every other node see the same, if they were cut off meanwhile. The second run must serve, as that is what an absence is for. So the first loses what A and B committed.
+In the other, A has been dead all along, and B and S merely restart. C and every other node see the same, if they were cut off meanwhile. If the second run serves, the first loses what A and B committed.
 
-Hence, whatever the rule, an entry is lost if B and one whole set that can end an absence go back together. Asking for more witnesses only moves the bound, and makes more returns wait. The lane asks for two.
-They are on different machines, unless all that answer share one which has none or all of the other voters. There, that one machine's image beside B's old disk is enough.
+**This proves a trade-off.** No rule has all three of these: B and the witnesses restart unaided beside a dead A; A stands in for a failed C; and B and any witnesses may go back together.
+[We give up the first](saved-before-serving.md), since there a majority has been down. B alone restarts unaided, as witnesses that have run on have forgotten nothing.
 
-**This proves a trade-off, and not that the loss must be.** No rule has all three of these: B restarts unaided beside a dead A; A stands in for a failed C; and B and any witnesses may go back together. Without absences a lane would lack only the first, and if only C could end one, only the second.
-We give up the third, since it alone takes several old disks at once. Only one of those is a replica's, so the loss lies within the specification's fault model.
-
-With three machines and no others, only B's own can hold a part of S that counts, since C's has failed and A's falls silent with A. One image would then lose entries. So if a machine of three fails while another is absent, the lane waits for it or for `cluster lost`, even when the absent one returns.
+With three machines and no others, only B's own can hold a part of S, since C's has failed and A's falls silent with A. So B's machine cannot reboot unaided beside a dead A. No absence opens there, and A always stands in.
 
 ## A growth that nobody saw
 
 In one run, three replicas and the workers restart after a power cut. In the other, one replica and the workers go down, and are removed. The lane grows to five, the other two disks are put back, and the same nodes start, out of reach of all others.
 If no file of theirs names the newcomers, the runs are the same. The first must serve, so the second forks, though only two of its five replicas have old disks.
 
-If their files name the newcomers as drained, it is a trade-off: to wait for those would make each power cut after two repairs need an operator. So [most workers may answer for them](bugs/a-lane-that-grew-onto-drained-nodes-forked.md).
-A fork then needs that many workers to have missed the newcomers' return or been rolled back, besides the old disks and the replica that missed it. Of three workers that is all, or two if a voter is silent at the start.
-A worker that was removed while it was down has missed it with a sound disk. And a start does without one silent node of any kind once a worker answers, so files that name just one newcomer are no safer. **The proof covers no case in which a newcomer is named.**
+**The proof covers no case in which a newcomer is named.** The lane then waits, as below.
 
-For the same reason, an even lane that loses a replica in a power cut waits if a learner or an undrained spare is silent too. That may have become a fifth voter, beside which two disks may be old.
+## Spares that are down
 
-## Drained nodes that are down
+Three replicas and three workers run beside a spare, drained or not. In one run all stop, and all but the spare start again. In the other, only replica 3 and the workers stop then, while replicas 1 and 2 are copied.
+The lane grows to five, onto the spare and a new node. After a power cut the copies start, with replica 3 and the workers. The same nodes have the same disks in both runs, so the first waits or the second forks.
 
-Three replicas and three workers run beside two drained spares. In one run all stop, and the replicas start with workers 1 and 3. In the other, only the machine with replica 3 and worker 3 stops then, and is removed, while replicas 1 and 2 and worker 1 are copied.
-The spares are resumed, and the lane grows to five. After a power cut the copies start, and that machine boots. The same nodes have the same disks in both runs, so the first waits or the second forks.
-The same holds for four replicas beside one spare, where two of four workers share the removed machine. No worker is rolled back then.
-
-No condition on growth helps, since it must be possible without a dead machine. **This proves a trade-off.** We wait, as one command ends that. `TestALaneThatGrewOntoDrainedNodesIsNotForked` has the second run.
+No condition on growth helps, since that must be possible without dead machines. **This proves a trade-off.** We wait, as one command ends that and nothing mends a fork.
+For the same reason, an even lane that loses a replica in a power cut waits if a learner is silent too. That may have become a fifth voter, beside which two disks may be old.
 
 ## Clocks that are ahead at a start
 

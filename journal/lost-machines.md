@@ -23,9 +23,9 @@ None but the last was built, so the verdicts are arguments and not measurements.
 
 ## Absences
 
-After 1 s of silence the leader names the silent voters and two or three witnesses outside the lane. Every replica that learns of it
+After 1 s of silence the leader names the silent voters and some witnesses outside the lane: usually three, and [none unless enough would outlast a minority](saved-before-serving.md#the-rule). Every replica that learns of it
 takes no Raft message from those voters, and sends them only heartbeats. Once all other voters and the witnesses have saved it, and a later
-entry is committed, it is *settled*. A voter whose disk is stuck need only know of it, if those who have saved it are a majority. A census then needs only the other voters and each witness's word that the absence has not begun to end.
+entry is committed, it is *settled*. A voter whose disk is stuck need only know of it, if those who have saved it are a majority. A census then needs only the other voters and the word of all witnesses but one that the absence has not begun to end. A witness that has restarted since the opening does not count.
 When an absent voter is heard, it stays shunned until the end has been saved by all other voters, or by two witnesses.
 
 **Why a census may leave A out.** Let P be any promise (an entry, a vote or a term) of a majority, made with the help of a run of B that has ended.
@@ -33,19 +33,18 @@ When an absent voter is heard, it stays shunned until the end has been saved by 
 1. If that majority did not include A, it lies among the voters that the census hears, and one of its members is not stale.
 2. If it included A before all shunned A, then P precedes the entry whose commit settled the absence. That commit was by a majority without A, so case 1 covers P too.
 3. Otherwise some replica dealt with A after the settling, and the end had been saved first. If by all other voters, one that is not stale
-   reports it. If by two witnesses, one that is not stale does: the census hears all of them. It lets one have forgotten the absence, but a worker only if the others have run since they learnt of it.
+   reports it. If by two witnesses, one of them does from its memory: the census hears all but one, in the runs that they had at the opening.
 4. No replica deals with A from forgetfulness. Its census hears a sound voter that holds the absence, and it is not proven until it has saved that.
 5. The voters cannot change meanwhile: a leader ends the absence first. Otherwise C might hold a change that it does not know to be committed, after which A and B commit under the new members.
 
-So the fault model grows by one clause: at most one of an absence's witnesses is rolled back, and no two share a machine with some of the voters. [No rule does without such a clause.](limits.md#the-end-of-an-absence) It matters only if a replica's disk is
-stale too, after A came back in C's place and left again. `TestAbsentReplicaStandsInAndIsThenWaitedFor` plays that, and loses entries once all witnesses are rolled back as well.
+So the fault model needs no clause about witnesses' disks. [The price](limits.md#the-end-of-an-absence) is that an absence does not outlast a power cut. `TestAbsentReplicaStandsInAndIsThenWaitedFor` has A come back in C's place
+and leave again, and rolls back B and any of the witnesses.
 
-**The price.** If A returns just as C fails, and two witnesses are out of reach, the lane waits, where it used to go on. With two workers
-that takes the loss of one. Ending by one witness would avoid it, and the model below shows what that gives up.
+If A returns just as C fails, and all witnesses but one are out of reach, the lane waits, where plain Raft would go on.
 A release that knows nothing of absences would break one by going back in, so they begin with semantics 2.
 
 **Model.** [The guard's model](census.md#the-model) covers absences, and loses a promise if the census asks no witness, an absence counts before it is settled,
-one witness can end it, or two witnesses are stale. 1,000 seeds of `TestChaosWithAbsences` pass, but 100 of its seeds noticed none of three bugs planted in these rules.
+one witness can end it, a restarted witness is believed, or the census does without two. 1,000 seeds of `TestChaosWithAbsences` pass, but 100 of its seeds noticed none of three bugs planted in these rules.
 
 ## When nothing was arranged
 
@@ -53,7 +52,7 @@ If the machine dies in the power cut itself, no absence exists, and the two hist
 that A's disk is gone. It is then one of the minority that may fail, so one fewer of the others can be stale, and the ordinary census
 has enough. `reprise cluster lost A` says only that. It changes no term and gives up nothing, and is refused for a node that answers or for a
 majority. It is kept in memory alone: a mistake then lasts no longer than the outage, and an absence takes over within two seconds.
-If the operator is wrong and A lives, this is plain Raft, which is safe unless a disk is stale as well.
+If the operator is wrong and A lives, this is plain Raft, which is safe unless a disk is stale as well. Only a witness could show that, so [the lane waits for them](saved-before-serving.md#the-rule).
 
 It must work with no leader, so the call goes by the tokens that a node last knew, as `GetCluster` does. A node that has just started knows only the first operator's.
 
@@ -67,9 +66,9 @@ We weighed having each replica tell witnesses its last term and entry as it stop
 | What happens | Today | With witnessed shutdowns |
 |---|---|---|
 | A node restarts, and all its peers are up | Unaided | The same |
-| A node restarts while another has been gone for 2 s | Unaided, by an absence | The same |
+| A node restarts while another has been gone for 2 s | Unaided, if there is an absence | The same |
 | A crash or a power cut takes a machine for good | One command | The same, as nothing was said |
-| Nodes stop one by one, and the first does not return | Unaided, if the others outlived it by 2 s | The same |
+| Nodes stop one by one, and the first does not return | Unaided, if the others outlived it by 2 s and the workers ran on | The same |
 | All are stopped at once, and one does not return | One command | Unaided, if the witnesses outlived them |
 
 Only the last row gains. There an operator is at the keyboard, nothing is waiting to be saved, and the error names the command. The price is a second way to skip the census,

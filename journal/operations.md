@@ -91,7 +91,7 @@ Each had been changed after it failed. The first and the last have since been re
 - A provider's maintenance also covers devices that it offers later.
 - `replace` needs another address than the old node's. A rebuilt machine starts with an empty folder instead.
 - Jobs stall while lane 0 grows from a single replica.
-- To start unaided with a replica missing, four or six replicas also need a worker, and every spare that is not drained.
+- To start unaided with a replica missing, four or six replicas also need a worker, and every other journal node that is not removed.
 - The default is one lane for every 48 workers or three journal machines, whichever gives more, and `add-journal` keeps to it. A single machine gets one for every 24 cores, and at most one for each journal node.
 - New jobs avoid heavy lanes, and lanes that have been silent for 1.5 s, so job numbers may skip. A lane keeps to three workers until it needs more, so others may stand idle.
 - Nodes on loopback get at least 2 GiB each, and workers get the larger parts: on 128 GiB, eight nodes hold 4 GiB of live data. Journal nodes' bounds follow the node that leads the control lane, and the grid's room is half of its memory.

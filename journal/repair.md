@@ -20,7 +20,7 @@ That leader adds a learner, promotes it once it has caught up, and then removes 
 | Is the node removed? | No | A partition of five minutes would cost a name and keys for good, and need `ca.key` to mend. |
 
 The same loop finishes a drain whose command was interrupted, and the removals that a recovery gave up, which had a loop of their own. So a drain's successor is now saved in the topology.
-A silent spare is drained too, or two of them would hold up a [start after a power cut](census.md#the-rules-of-a-start).
+A silent spare is drained too. Like a replaced node, it holds up a [start after a power cut](census.md#the-rules-of-a-start) until it is removed, and `reprise cluster` says so.
 
 On seven journal nodes with three lanes of five, idle, on two cores, with `replace_after = "4s"`, the control leader's replicas had moved 9.9 s after it was killed. Up to 3 s pass before a missing status counts, and each survey waits 0.8 s for the dead node. That was one run.
 
@@ -45,7 +45,7 @@ with disks from any earlier time, and asks the product's `tally` whether some re
 | 6 | 2; once, 1 | 2; once, 3 | 22,073; 104,830 | holds |
 
 A replaced node's disk is old but not stale: it has forgotten nothing, and its removal lies with a majority of the voters that it knows. Taking the silent node for lost forks a lane of three after one replacement, which is why repair never does.
-If former replicas are rolled back as well, beyond the minority, a start without the last change must hear a worker, and [is safe if that remembers](stale-disks.md#members-that-the-disks-misremember). That part assumes that the old topology names the spares, and has not drained them.
+If former replicas are rolled back as well, beyond the minority, a start without the last change must hear a worker, and [is safe if that remembers](stale-disks.md#members-that-the-disks-misremember). That part assumes that the old topology names the spares.
 The model takes each census to be of one moment, and leaves out absences; [the guard's model](census.md#the-model) has both.
 
 ## Limits

@@ -130,7 +130,7 @@ A record at a witness was once true, so heeding it is always safe; the question 
 
 - If more than half of the voters are proven, nobody: every majority then has a member that has been running, and any later change of members is in the floor.
 - Otherwise a fork needs more stale disks than the old lane tolerates, which takes two more replicas. Each was promoted with the log on its disk, and
-  the stale minority is spent on the old voters. So it is enough to hear all but one of the other journal nodes, if the two are known.
+  the stale minority is spent on the old voters. So it would be enough to hear all but one of the other journal nodes, if both were known. The files may name only one, so [all must answer](saved-before-serving.md).
 - They are known from the latest topology that any reporting voter has, or from `reprise.toml`, which is not on the data disk.
 - If neither names them, only workers can tell. A lane of one or two always waits for one. A larger lane waits 2 s, since it must also start for
   an operator who has no worker yet. [The manual](../docs/specification.md#starting-a-replica) lists what is left.

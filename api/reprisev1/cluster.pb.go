@@ -81,7 +81,7 @@ type NodeStatus struct {
 	DiskStuck bool `protobuf:"varint,54,opt,name=disk_stuck,json=diskStuck,proto3" json:"disk_stuck,omitempty"`
 	// Of a journal node: the other replicas of its lanes from which it has had no report for 5 s.
 	Unheard []string `protobuf:"bytes,55,rep,name=unheard,proto3" json:"unheard,omitempty"`
-	// Of a journal node: the version of the topology on its disk, or 0. Of a worker: the last that resumed a journal node, if it has saved that.
+	// Of a journal node: the version of the topology on its disk, or 0.
 	SavedTopologyVersion uint64 `protobuf:"varint,56,opt,name=saved_topology_version,json=savedTopologyVersion,proto3" json:"saved_topology_version,omitempty"`
 	// Of a worker: it remembers how far lanes have got, or is too busy to say.
 	Witness bool `protobuf:"varint,57,opt,name=witness,proto3" json:"witness,omitempty"`
@@ -562,7 +562,9 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_LeaderZone
 	//	*ChangeTopologyRequest_RenewKeys
 	//	*ChangeTopologyRequest_Finalize
-	Change        isChangeTopologyRequest_Change `protobuf_oneof:"change"`
+	Change isChangeTopologyRequest_Change `protobuf_oneof:"change"`
+	// Lets a drain or a removal give up the jobs' files that only a journal node which is down may have.
+	AcceptLoss    bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +748,13 @@ func (x *ChangeTopologyRequest) GetFinalize() *FinalizeUpgrade {
 		}
 	}
 	return nil
+}
+
+func (x *ChangeTopologyRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
 }
 
 type isChangeTopologyRequest_Change interface {
@@ -1920,7 +1929,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"grid_epoch\x18\n" +
 	" \x01(\x04R\tgridEpoch\x12#\n" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
-	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xab\x06\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xcc\x06\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -1941,7 +1950,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"leaderZone\x126\n" +
 	"\n" +
 	"renew_keys\x18F \x01(\v2\x15.reprise.v1.RenewKeysH\x00R\trenewKeys\x129\n" +
-	"\bfinalize\x18s \x01(\v2\x1b.reprise.v1.FinalizeUpgradeH\x00R\bfinalizeB\b\n" +
+	"\bfinalize\x18s \x01(\v2\x1b.reprise.v1.FinalizeUpgradeH\x00R\bfinalize\x12\x1f\n" +
+	"\vaccept_loss\x18x \x01(\bR\n" +
+	"acceptLossB\b\n" +
 	"\x06changeJ\x04\b\b\x10\t\"2\n" +
 	"\x0fFinalizeUpgrade\x12\x1f\n" +
 	"\vignore_down\x18\x01 \x01(\bR\n" +

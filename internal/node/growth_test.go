@@ -27,7 +27,7 @@ func TestNodesReportWhatTheirDisksHold(t *testing.T) {
 		status, err := cluster.Status(ctx)
 		return err == nil && len(status.Nodes) == len(c.Nodes()) && !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool {
 			id, _ := model.ParseNode(n.Node)
-			return id.Role() == model.Journal && n.SavedTopologyVersion != status.TopologyVersion || id.Role() == model.Worker && (!n.Witness || n.SavedTopologyVersion == 0)
+			return id.Role() == model.Journal && n.SavedTopologyVersion != status.TopologyVersion || id.Role() == model.Worker && !n.Witness
 		})
 	})
 	both := &reprisev1.SetReplicas{Nodes: []string{"journal-1", "journal-2"}}

@@ -63,7 +63,7 @@ func probeWorker(mesh *live.Node, fs disk.FS) func(context.Context, *reprisev1.N
 			monitor.NotReady(status, "it is too busy to answer")
 		}
 		said, answered := monitor.Ask[witness.Condition](ctx, mesh, actor.PortWitness, witness.Describe{})
-		status.Witness, status.SavedTopologyVersion = said.Informed || !answered, said.ResumedIn
+		status.Witness = said.Informed || !answered
 		return nil // The leaders of its lanes watch its copies.
 	}
 }

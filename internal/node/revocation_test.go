@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -294,13 +295,20 @@ func TestWhatIsRevokedEndsEverywhereAndStaysEnded(t *testing.T) {
 		wantOpen(t, valid...)
 		wantShut(t, when, ways...)
 	}
+	// The revoked spare is still a member, so a start of all waits for it.
+	startTheRest := func(rest []model.NodeID) {
+		c.Start(slices.Concat(rest, workers)...)
+		whoAmI := func() error { return second(olga.API().WhoAmI(ctx, connect.NewRequest(&reprisev1.WhoAmIRequest{}))) }
+		historytest.Eventually(t, "the advice", func() bool { return strings.Contains(fmt.Sprint(whoAmI()), "`reprise cluster lost journal-4`") })
+		historytest.Eventually(t, "a majority", func() bool {
+			_, _ = olga.API().DeclareLost(ctx, connect.NewRequest(&reprisev1.DeclareLostRequest{Nodes: []string{"journal-4"}}))
+			return whoAmI() == nil
+		})
+	}
 	restart := func(after string) {
 		c.Stop(c.Nodes()...)
 		check("with no majority after "+after, journals[0])
-		c.Start(slices.Concat(journals[1:], workers)...)
-		historytest.Eventually(t, "a majority", func() bool {
-			return second(olga.API().WhoAmI(ctx, connect.NewRequest(&reprisev1.WhoAmIRequest{}))) == nil
-		})
+		startTheRest(journals[1:])
 		check("after " + after)
 	}
 	restart("a restart")
@@ -314,7 +322,7 @@ func TestWhatIsRevokedEndsEverywhereAndStaysEnded(t *testing.T) {
 	c.Start(journals[:2]...)
 	wantOpen(t, valid...)
 	wantShut(t, "at an empty node with no majority", slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return w.name[:6] == "the re" })...)
-	c.Start(slices.Concat(journals[2:], workers)...)
+	startTheRest(journals[2:])
 
 	restoreInPlace(t, c, func() *reprisev1.GetClusterResponse {
 		status, err := cluster.Status(ctx)

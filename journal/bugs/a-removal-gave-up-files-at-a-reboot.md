@@ -6,10 +6,14 @@
 
 **Cause.** A dead node must be removable, so a drain waited for files only while the node answered. And all of a lane's replicas could leave before any file had followed.
 
-**Fix.** No sound replica leaves a lane while one that stays lacks files, so the holders change one at a time. And once a command has seen the node running with files, it waits until it has seen them handed over.
+**Fix.** No sound replica leaves a lane while one that stays lacks files, so the holders change one at a time.
 
-**Tests.** `TestOnlyADeadReplicaLeavesWhileOneThatStaysLacksFiles`, `TestADrainWaitsForANodeThatFallsSilentWithFiles`.
+A sole replica has no such partner, and leaves before its files follow. At first only the running command remembered what it owed, so in the last release a second command took it for dead.
+Now the change that gives its lane other replicas also marks it in the topology. The cluster clears the mark once the node knows that topology and owes nothing. Until then no drain or removal ends, unless the node is down and `remove` has `--accept-loss`.
+The mark is saved only after `cluster finalize`. Before, any node that is down and was the last to leave a data lane of one replica counts as owing.
 
-**Cost.** Several moves of one lane copy its files in turn. If the node dies for good meanwhile, `drain`, `remove` or `replace` must be run again, and says so.
+Keeping the node in the lane until its files had followed would have needed no mark. But an interrupted drain could not tell that from a lane of two, and the lane would stop with the node.
 
-**Limit.** A command that begins while the node is down takes it for dead. So do callers of `ChangeTopology` itself. That matters for a sole replica, which leaves its lane before its files follow: see the marked `TestARemovalWaitsForASoleReplicaThatWentDownWithItsFiles`.
+**Tests.** `TestOnlyADeadReplicaLeavesWhileOneThatStaysLacksFiles`, `TestARemovalWaitsForASoleReplicaThatWentDownWithItsFiles`, `TestASoleReplicaOwesItsFilesFromTheMomentOfAMove` and `TestASoleReplicaThatHasHandedOverIsRemovedWhileItIsDown`.
+
+**Cost.** Several moves of one lane copy its files in turn. During an upgrade, a former sole replica must be up to be removed without the flag.

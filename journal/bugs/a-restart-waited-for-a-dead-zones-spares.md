@@ -10,4 +10,4 @@
 
 **Test.** `TestOneReplicaRestartsWhileAZoneWithTwoSparesIsDown`.
 
-**Limit.** If all the voters that are left restart together, they still wait for two silent spares, unless those are drained.
+**Limit.** If all the voters that are left restart together, they still wait for every silent spare.

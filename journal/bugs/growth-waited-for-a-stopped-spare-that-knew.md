@@ -8,6 +8,4 @@
 
 **Fix.** The roll keeps the version that each journal node last reported as saved.
 
-**Tests.** `TestGrowthOntoAResumedNodeGoesByWhatDisksHold`, `TestWhatGrowthDependsOnIsRemembered`.
-
-**Limit.** Nodes report every 2 s. One that stops sooner after the return is still waited for.
+**Since replaced.** A start now [hears the drained nodes themselves](a-lane-that-grew-onto-drained-nodes-forked.md), so growth needs no such condition, and its tests went with it.

@@ -1,6 +1,6 @@
 # Resumed nodes came by moves
 
-**How it showed.** While a replica and the workers were down, a lane moved onto a resumed node and grew onto a spare, twice over. After a power cut, those that had been down and two old disks served without the acknowledged jobs. The last release has this.
+**How it showed.** While a replica and the workers were down, a lane moved onto a resumed node and grew onto a spare, twice over. After a power cut, those that had been down and two old disks served without the acknowledged jobs.
 
 **Found by.** An independent tester (a model), on real processes.
 
@@ -8,6 +8,4 @@
 
 **Fix.** Growth waits for the return of every node that the lane is to have.
 
-**Test.** `TestGrowthWaitsAlsoForTheReturnOfANodeThatCameByAMove`.
-
-**Cost.** A lane with a once-drained replica does not grow while a journal node, or two workers, have been down since before its return.
+**Since replaced.** A start now [hears the drained nodes themselves](a-lane-that-grew-onto-drained-nodes-forked.md), so growth needs no such condition, and its tests went with it.

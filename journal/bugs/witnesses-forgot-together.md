@@ -1,15 +1,15 @@
 # Two witnesses of an absence could forget its end together
 
-**How it showed.** An absent replica returned, committed with one other, and fell silent. If that other's machine was then restored from an image, with two workers on it, the lane lost those entries. So it did with one witness wiped and one rolled back.
+**How it showed.** An absent replica returned, committed with one other, and fell silent. If that other's machine was then restored from an image, with two workers on it, the lane lost those entries. So it did with any two witnesses wiped or rolled back. The last release has that for two that are rolled back.
 
 **Found by.** Reading.
 
-**Cause.** An absence took the first three witnesses, wherever they ran. And a wiped witness was taken for the one that may be stale.
+**Cause.** An absence took the first three witnesses, wherever they ran, and a census believed their disks.
 
-**Fix.** Witnesses say where they run. An absence takes one from each machine, across zones, unless all are on one that has none or all of the remaining voters. A census excuses a worker that has forgotten the absence only if the other witnesses have not restarted.
+**First fix.** Witnesses say where they run, and an absence takes one from each machine, across zones. A wiped worker was excused only if the others had not restarted. Two machines' images could still hide an end.
 
-**Tests.** `TestAMachinesImageCostsNoEntry`, `TestAWipedWitnessBesideARolledBackOneCostsNoEntry` and `TestAnAbsenceCanEndWithoutAnyOneZone`.
+**Fix.** [No witness counts that has restarted](../saved-before-serving.md#the-rule) since the absence opened.
 
-**Cost.** Beside a dead machine, three more cases need `cluster lost`: a restart, if all workers share one replica's machine; a power cut that also empties a witness's folder; and, on three machines, the dead one's return just as another fails.
+**Tests.** `TestTwoRolledBackWitnessesCostNoEntry`, `TestAnAbsenceOutlastsOnlyOneWitnessAtATime`, `TestAbsenceOutlivesItsWitnessesOneByOne`, `TestAMachinesImageCostsNoEntry` and `TestAWitnessSaysUnlessItHasRunSinceAnAbsenceOpened`.
 
-**Limit.** Two machines' images [can still hide an end](../limits.md#the-end-of-an-absence). A wiped witness that a late message tells of the absence again counts as rolled back.
+**Cost.** A power cut beside a dead machine needs `cluster lost`.

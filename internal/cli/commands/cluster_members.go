@@ -313,6 +313,7 @@ func newMemberCommands() []*cobra.Command {
 			}
 			return args[0] + " takes work again.", err
 		})
+	var acceptLoss bool
 	remove := withFolder(&cobra.Command{
 		Use:   "remove NODE",
 		Short: "Drain a node, and end its membership and its certificate",
@@ -323,8 +324,10 @@ func newMemberCommands() []*cobra.Command {
 		if err != nil {
 			return "", err
 		}
+		f.live.AcceptsLoss = acceptLoss
 		return fmt.Sprintf("Removed %s. Its data folder can be deleted.", id), f.remove(ctx, id, 0)
 	})
+	remove.Flags().BoolVar(&acceptLoss, "accept-loss", false, "remove a lane's former sole replica that is down, and give up the jobs' files that it had not handed over")
 	replace := withFolder(&cobra.Command{
 		Use:     "replace NODE [HOST[:PORT]]",
 		Short:   "Add a new node, move a worker's or a journal node's work to it, and remove the old",
@@ -335,6 +338,7 @@ func newMemberCommands() []*cobra.Command {
 		Use:   "lost NODE...",
 		Short: "Restore service when replicas wait for a journal node that is gone for good",
 		Long: "Tell the journal nodes that a machine's disk is gone for good, so that those that have restarted stop waiting for it.\n" +
+			"Start the workers first. The lanes wait for half of those that are witnesses, which would know if the other disks were old.\n" +
 			"No acknowledged input is lost, as long as the lost disks and any that were wiped or restored from a copy\n" +
 			"are together a minority of each lane's replicas. Afterwards, `reprise cluster replace` the node.",
 		Example: "  reprise cluster lost journal-3",

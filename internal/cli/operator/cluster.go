@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,6 +31,8 @@ type Cluster struct {
 	API *client.Client
 	// Waiting, if set, is told again and again what is being waited for.
 	Waiting func(reason string)
+	// AcceptsLoss lets Drain and Remove give up the files that only a journal node which is down may have.
+	AcceptsLoss bool
 
 	// outlastsSilence makes a cluster that does not answer one more thing to wait for.
 	outlastsSilence bool
@@ -155,19 +156,7 @@ func (c Cluster) Drain(ctx context.Context, node, successor model.NodeID) error 
 	if successor != 0 {
 		drain.Successor = successor.String()
 	}
-	request := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: drain}}
-	if node.Role() != model.Journal {
-		return c.Change(ctx, request)
-	}
-	handover := reshape.Handover{Node: drain.Node}
-	return c.Until(ctx, func() (string, error) {
-		pending, err := c.step(ctx, request)
-		if err != nil {
-			return "", err
-		}
-		status, _ := c.Status(ctx) // Without one, the node counts as silent.
-		return cmp.Or(pending, handover.Pending(status)), nil
-	})
+	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: drain}, AcceptLoss: c.AcceptsLoss})
 }
 
 // Remove drains a node, and ends its membership.
@@ -189,7 +178,7 @@ func (c Cluster) Remove(ctx context.Context, node, successor model.NodeID) error
 			return err
 		}
 	}
-	err := c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: node.String()}})
+	err := c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: node.String()}, AcceptLoss: c.AcceptsLoss})
 	if err == nil && crowded {
 		c.tryBalance(ctx)
 	}

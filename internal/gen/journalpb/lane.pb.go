@@ -631,7 +631,9 @@ type JournalNode struct {
 	// While it is drained: the node that an operator has chosen to take its replicas.
 	Successor uint32 `protobuf:"varint,10,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The version of the topology that last took it back after a drain, or 0.
-	ResumedIn     uint64 `protobuf:"varint,11,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
+	ResumedIn uint64 `protobuf:"varint,11,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
+	// From semantics 6: it was a data lane's sole replica, and has not yet said that the lane's files have followed a change of that.
+	OwesFiles     bool `protobuf:"varint,120,opt,name=owes_files,json=owesFiles,proto3" json:"owes_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +701,13 @@ func (x *JournalNode) GetResumedIn() uint64 {
 		return x.ResumedIn
 	}
 	return 0
+}
+
+func (x *JournalNode) GetOwesFiles() bool {
+	if x != nil {
+		return x.OwesFiles
+	}
+	return false
 }
 
 type LaneConfig struct {
@@ -2057,7 +2066,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12#\n" +
-	"\rending_before\x18\x02 \x01(\x03R\fendingBefore\"\x9e\x01\n" +
+	"\rending_before\x18\x02 \x01(\x03R\fendingBefore\"\xbd\x01\n" +
 	"\vJournalNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fmesh_address\x18\x02 \x01(\tR\vmeshAddress\x12\x1f\n" +
@@ -2066,7 +2075,9 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\tsuccessor\x18\n" +
 	" \x01(\rR\tsuccessor\x12\x1d\n" +
 	"\n" +
-	"resumed_in\x18\v \x01(\x04R\tresumedIn\"\x99\x02\n" +
+	"resumed_in\x18\v \x01(\x04R\tresumedIn\x12\x1d\n" +
+	"\n" +
+	"owes_files\x18x \x01(\bR\towesFiles\"\x99\x02\n" +
 	"\n" +
 	"LaneConfig\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x1a\n" +

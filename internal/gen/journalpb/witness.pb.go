@@ -106,7 +106,7 @@ type WitnessFile struct {
 	// The version of this layout.
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Lanes  map[uint32]*LaneRecord `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Of a worker: the last version of the topology that it knows to have resumed a journal node.
+	// Only nodes of semantics 5 read it: no version of the topology after this one is known to have resumed a journal node.
 	ResumedIn     uint64 `protobuf:"varint,3,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

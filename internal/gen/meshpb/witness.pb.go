@@ -96,12 +96,12 @@ type Testimony struct {
 	Stamp int64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Where the lane's log ends on the witness's own node.
 	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The witness first had the record's absence from its disk, which may be an old one.
+	// The witness has not been running since the record's absence opened, so it may have forgotten an end.
 	Recalled bool `protobuf:"varint,6,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// Witnesses that have either in common may fail together. Each is unset if it is unknown.
 	Zone    string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
 	Machine uint64 `protobuf:"fixed64,8,opt,name=machine,proto3" json:"machine,omitempty"`
-	// As in WitnessFile, but it may be unsaved.
+	// As in WitnessFile.
 	ResumedIn     uint64 `protobuf:"varint,9,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -16,19 +16,20 @@ import (
 //
 //  1. Open: the leader names the silent voters, and witnesses outside the lane. Whoever learns of it shuns those voters.
 //  2. Settled: all other voters and the witnesses have saved it, and a later entry is committed. Every promise now lies
-//     with a majority of the others, so a census needs only them, and every witness's word that it has not begun to end.
+//     with a majority of the others, so a census needs only them, and the word of all witnesses but one that it has not begun to end.
 //     A voter whose disk is stuck need only know of it, if those who have saved it are a majority: its next run finds it there.
 //  3. Ending: an absent voter has been heard. It is still shunned.
 //  4. Over: all other voters, or two witnesses, have saved that it is ending. So a census would find out, even
 //     past a stale disk; and an absent voter that returns can stand in for one that has failed meanwhile.
 //
 // The voters do not change during an absence, and a later one begins only when it is over.
+// A witness that has restarted may have any old disk, so its word no longer counts, and the leader opens another absence.
 
 const (
 	// absentAfter this long a silence, a voter is absent.
 	absentAfter = time.Second
-	// An absence has up to mostWitnesses, and endingWitnesses can end it.
-	mostWitnesses, endingWitnesses = 3, 2
+	// endingWitnesses can end an absence.
+	endingWitnesses = 2
 	// endingInterval paces the messages that end an absence, for which a lane's majority may be waiting.
 	endingInterval = 20 * time.Millisecond
 	// witnessLostAfter this long a silence, a witness is replaced.
@@ -138,30 +139,25 @@ func (g *Group) witnessesThatSaved(stage journalpb.Absence_Stage) (count int) {
 	return count
 }
 
-// witnessesKnowNoEnd reports whether all have answered this census, and at most one can have forgotten an end, which lies with two.
-// One that has restarted may be the one that was rolled back. A worker that knows nothing of the absence may have been wiped besides.
-func (g *Group) witnessesKnowNoEnd() bool {
+// witnessesThatRanOn counts those that have answered since that time, and have been running since the absence opened.
+func (g *Group) witnessesThatRanOn(since time.Duration) (count int) {
 	a := g.absence.known
-	var forgetful int
-	var wiped, restarted bool
 	for _, node := range convert(a.Witnesses, nodeID) {
-		switch m := g.testimony(node, g.guard.censusSince); {
-		case m == nil:
-			return false
-		case hasReached(m.Record.GetAbsence(), a, journalpb.Absence_STAGE_OPEN):
-			restarted = restarted || m.Recalled
-		default:
-			forgetful, wiped = forgetful+1, node.Role() == model.Worker
+		if m := g.testimony(node, since); hasReached(m.GetRecord().GetAbsence(), a, journalpb.Absence_STAGE_OPEN) && !m.Recalled {
+			count++
 		}
 	}
-	return forgetful < endingWitnesses && (!wiped || !restarted)
+	return count
 }
+
+// wouldShowAnEnd reports whether so many of an absence's witnesses include one of any that can have ended it.
+func wouldShowAnEnd(heard, witnesses int) bool { return witnesses-heard < endingWitnesses }
 
 // excuses reports whether a census needs none of the voters that it has not heard.
 func (g *Group) excuses(c census) bool {
 	a := g.absence.known // which any word of an end has moved on
 	return a.GetStage() == journalpb.Absence_STAGE_SETTLED && slices.Equal(a.Voters, c.members.GetVoters()) && c.lost < majority(c.members) &&
-		g.witnessesKnowNoEnd() &&
+		wouldShowAnEnd(g.witnessesThatRanOn(g.guard.censusSince), len(a.Witnesses)) &&
 		!slices.ContainsFunc(c.unheard, func(node model.NodeID) bool { return !slices.Contains(a.Absent, uint32(node)) })
 }
 
@@ -235,7 +231,7 @@ func (g *Group) watchAbsences() {
 	silent = slices.DeleteFunc(silent, func(voter uint32) bool { return g.now-g.peer(model.NodeID(voter)).heardAt < absentAfter })
 	a, witnesses := g.absence.known, g.chooseWitnesses(silent)
 	switch {
-	case len(silent) == 0 || len(witnesses) < endingWitnesses || len(g.members.GetVoters())-len(silent) < majority(g.members):
+	case len(silent) == 0 || len(witnesses) == 0 && !inForce(a) || len(g.members.GetVoters())-len(silent) < majority(g.members):
 	case !inForce(a):
 		if g.lead.changeIndex <= g.applied && g.now >= g.lead.changesUntil && g.committed.index > g.lead.openedAt {
 			g.lead.openedAt = g.committed.index
@@ -244,7 +240,7 @@ func (g *Group) watchAbsences() {
 				Voters: g.members.GetVoters(), Absent: silent, Witnesses: witnesses,
 			})
 		}
-	case !slices.Equal(silent, a.Absent) || g.now-max(g.absence.movedAt, g.lead.since) > witnessLostAfter && g.lostAWitness():
+	case !slices.Equal(silent, a.Absent) || g.now-max(g.absence.movedAt, g.lead.since) > witnessLostAfter && g.needsOtherWitnesses():
 		g.endAbsence()
 	case a.Stage == journalpb.Absence_STAGE_SETTLED && !g.allSaved(a.Stage, 0):
 		for _, node := range convert(a.Voters, nodeID) {
@@ -255,9 +251,9 @@ func (g *Group) watchAbsences() {
 	}
 }
 
-func (g *Group) lostAWitness() bool {
+func (g *Group) needsOtherWitnesses() bool {
 	a := g.absence.known
-	return g.witnessesThatSaved(journalpb.Absence_STAGE_OPEN) < len(a.Witnesses) ||
+	return g.witnessesThatRanOn(0) < len(a.Witnesses) || !g.canAlwaysEnd(a.Witnesses, a.Absent) ||
 		slices.ContainsFunc(a.Witnesses, func(node uint32) bool { return g.now-g.roll.answeredAt[model.NodeID(node)] > witnessLostAfter })
 }
 

@@ -51,7 +51,17 @@ func TestReplicasRestartWithoutOnesThatAreGone(t *testing.T) {
 							c.cutPower()
 						}
 						befall(c.sim.Node(restarted), backups[restarted])
-						c.start(slices.Concat(left, c.witnesses)...)
+						if c.start(slices.Concat(left, c.witnesses)...); powerCut {
+							// The witnesses have restarted too, so the absence no longer counts.
+							lost := slices.Sorted(slices.Values(order[:gone]))
+							if fate == "wiped" && gone == replicas/2 {
+								c.refuses(restarted, "waiting to hear from "+names(lost))
+								c.declareLost(lost, left...)
+								c.refuses(restarted, "--accept-loss")
+								break
+							}
+							c.needsWordOfLoss(lost, left...)
+						}
 						c.settle(3*time.Second, left...)
 					}
 					c.start(order...)
@@ -103,12 +113,39 @@ func TestAbsentReplicaStandsInAndIsThenWaitedFor(t *testing.T) {
 		c.sim.Run(time.Second)
 		c.refuses(other, "waiting to hear from "+absent.String())
 	})
-	t.Run("entries are lost if every witness forgets too", func(t *testing.T) {
-		c, _, _ := run(t, 1, worker(1), worker(2), worker(3))
-		if c.sim.Run(5 * time.Second); len(c.violations) == 0 {
-			t.Fatal("the scenario does no harm")
-		}
+	t.Run("every witness forgets too", func(t *testing.T) {
+		c, absent, other := run(t, 1, worker(1), worker(2), worker(3))
+		c.sim.Run(time.Second)
+		c.refuses(other, "waiting to hear from "+absent.String())
+		c.start(absent)
+		c.settle(3*time.Second, c.founders...)
 	})
+}
+
+// The third witness hears nothing of the absence's end.
+func TestTwoRolledBackWitnessesCostNoEntry(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"rolled back", "wiped"} {
+		c := warm(t, 1, 3, withWorkers)
+		c.sim.Filter = func(_, to actor.Addr, msg any) bool {
+			m, _ := msg.(*meshpb.Attest)
+			return to.Node != worker(3) || m.GetRecord().GetAbsence().GetStage() < journalpb.Absence_STAGE_ENDING && m.GetRecord().GetTerm() <= 1
+		}
+		_, absent, other, backups := standIn(c)
+		for _, id := range among(absent, other, worker(1), worker(2)) {
+			c.sim.Node(id).Crash()
+		}
+		c.sim.Node(other).Disk().Restore(backups[other])
+		c.sim.Node(worker(1)).Disk().Restore(backups[worker(1)])
+		keptOrLost[fate](c.sim.Node(worker(2)), backups[worker(2)])
+		c.start(other, worker(1), worker(2))
+		c.sim.Heal()
+		c.sim.Run(5 * time.Second)
+		c.check()
+		c.refuses(other, "waiting to hear from "+absent.String())
+		c.start(absent)
+		c.settle(3*time.Second, c.founders...)
+	}
 }
 
 func TestAbsenceEndsWithoutItsWitnesses(t *testing.T) {
@@ -124,17 +161,24 @@ func TestAbsenceEndsWithoutItsWitnesses(t *testing.T) {
 	c.settle(time.Second, c.founders...)
 }
 
-func TestAbsenceOutlivesAWitness(t *testing.T) {
+// The leader opens another absence each time, so that all of its witnesses have run since.
+func TestAbsenceOutlivesItsWitnessesOneByOne(t *testing.T) {
 	t.Parallel()
-	for _, wiped := range []bool{false, true} {
-		c := warm(t, 1, 3, withWorkers)
+	for _, fate := range []string{"dead", "kept", "wiped"} {
+		c := warm(t, 1, 3, placed(3, ownMachine))
 		c.sim.Node(node(3)).Crash()
 		c.sim.Run(settledWithin)
-		if c.sim.Node(worker(1)).Crash(); wiped {
-			c.sim.Node(worker(1)).Disk().Wipe()
-			c.start(worker(1))
+		for _, id := range among(worker(1), worker(2), worker(3)) {
+			if befall := keptOrLost[fate]; befall != nil {
+				c.sim.Node(id).Crash()
+				befall(c.sim.Node(id), nil)
+				c.start(id)
+			}
+			if fate == "dead" {
+				c.sim.Node(worker(1)).Crash()
+			}
+			c.sim.Run(witnessLostAfter + settledWithin)
 		}
-		c.sim.Run(witnessLostAfter + settledWithin)
 		c.sim.Node(node(2)).Crash()
 		c.start(node(2))
 		c.settle(time.Second, node(1), node(2))
@@ -160,6 +204,19 @@ func (c *cluster) declareLost(lost []model.NodeID, to ...model.NodeID) {
 	}
 }
 
+// needsWordOfLoss demands that the lane waits, that the first of those replicas names the command, and that they serve after it.
+func (c *cluster) needsWordOfLoss(lost []model.NodeID, left ...model.NodeID) {
+	c.t.Helper()
+	waiting := slices.DeleteFunc(slices.Clone(left), func(id model.NodeID) bool { h := c.host(id, 0); return h != nil && h.Current() })
+	c.refuses(waiting[0], "run `reprise cluster lost "+strings.ReplaceAll(names(lost), ",", "")+"`")
+	for lane := range c.lanes {
+		for _, id := range left {
+			c.on(id, lane, func(h *host) { h.DeclareLost(lost) })
+		}
+	}
+	c.settle(time.Second, left...)
+}
+
 func TestOperatorNamesWhatWasLostInAPowerCut(t *testing.T) {
 	t.Parallel()
 	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 2}} {
@@ -178,9 +235,7 @@ func TestOperatorNamesWhatWasLostInAPowerCut(t *testing.T) {
 					c.refuses(left[1], "--accept-loss")
 					return
 				}
-				c.refuses(left[1], "run `reprise cluster lost "+strings.ReplaceAll(names(lost), ",", "")+"`")
-				c.declareLost(lost, left...)
-				c.settle(time.Second, left...)
+				c.needsWordOfLoss(lost, left...)
 			})
 		}
 	}
@@ -230,52 +285,28 @@ func TestEldersBeginALaneWithoutADeadFounder(t *testing.T) {
 	}
 }
 
-// An end lies with two witnesses. One that has restarted may have been rolled back, so a wiped one beside it may hide an end.
-func TestAnAbsenceOutlastsAWipedWitnessOnlyBesideOnesThatRanOn(t *testing.T) {
+// An end lies with two witnesses, and one that has restarted may have forgotten it.
+func TestAnAbsenceOutlastsOnlyOneWitnessAtATime(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct {
-		wiped, restarted int
-		serves           bool
-	}{{0, 3, true}, {1, 0, true}, {1, 1, false}, {2, 0, false}} {
+	for _, test := range []struct{ dead, wiped, restarted int }{{1, 0, 0}, {0, 1, 0}, {0, 0, 1}, {1, 0, 1}, {0, 1, 1}, {0, 2, 0}, {0, 0, 2}, {0, 0, 3}} {
 		c := warm(t, 1, 3, withWorkers)
-		gone := c.others(c.leader(0).self)[0]
+		gone, struck := c.others(c.leader(0).self)[0], test.dead+test.wiped+test.restarted
 		c.sim.Node(gone).Crash()
 		c.sim.Run(settledWithin)
-		for _, id := range slices.Concat(c.founders, c.witnesses[:test.wiped+test.restarted]) {
+		for _, id := range slices.Concat(c.founders, c.witnesses[:struck]) {
 			c.sim.Node(id).Crash()
 		}
-		for _, id := range c.witnesses[:test.wiped] {
+		for _, id := range c.witnesses[test.dead:][:test.wiped] {
 			c.sim.Node(id).Disk().Wipe()
 		}
-		if c.start(slices.Concat(c.others(gone), c.witnesses)...); !test.serves {
-			c.refuses(c.others(gone)[0], "waiting to hear from "+gone.String())
-			c.declareLost(among(gone), c.others(gone)...)
+		if c.start(slices.Concat(c.others(gone), c.witnesses[test.dead:])...); struck > 1 {
+			c.needsWordOfLoss(among(gone), c.others(gone)...)
 		}
 		c.settle(3*time.Second, c.others(gone)...)
 	}
 }
 
-func TestAWipedWitnessBesideARolledBackOneCostsNoEntry(t *testing.T) {
-	t.Parallel()
-	c := warm(t, 1, 3, withWorkers)
-	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-		m, _ := msg.(*meshpb.Attest)
-		return to.Node != worker(3) || m.GetRecord().GetAbsence().GetStage() < journalpb.Absence_STAGE_ENDING && m.GetRecord().GetTerm() <= 1
-	}
-	_, absent, other, backups := standIn(c)
-	for _, id := range among(absent, other, worker(1), worker(2)) {
-		c.sim.Node(id).Crash()
-	}
-	c.sim.Node(other).Disk().Restore(backups[other])
-	c.sim.Node(worker(1)).Disk().Restore(backups[worker(1)])
-	c.sim.Node(worker(2)).Disk().Wipe()
-	c.start(other, worker(1), worker(2))
-	c.sim.Heal()
-	c.sim.Run(5 * time.Second)
-	c.check()
-	c.start(absent)
-	c.settle(3*time.Second, c.founders...)
-}
+func ownMachine(id model.NodeID) (string, uint64) { return "", uint64(id) }
 
 // placed is a setting that adds workers, which with the founders are on those machines and in those zones.
 func placed(workers int, placeOf func(model.NodeID) (zone string, machine uint64)) func(*cluster) {
@@ -342,18 +373,75 @@ func TestAnAbsenceCanEndWithoutAnyOneZone(t *testing.T) {
 	c.settle(2*time.Second, node(2), node(3))
 }
 
-// Three machines have a replica and a worker each. One stalls, and another dies before it goes on.
-// Were one witness enough to end the absence, the image of its machine would hide that.
+// Each machine has a replica and a worker. Any minority is cut off, and returns just as any other minority dies.
+func TestMachinesThatWereAwayStandInForOnesThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	for name, placeOf := range map[string]func(model.NodeID) (string, uint64){
+		"apart":       func(id model.NodeID) (string, uint64) { return "", uint64(id.Number()) },
+		"on one host": func(model.NodeID) (string, uint64) { return "", 1 },
+	} {
+		for _, size := range [][3]int{{3, 1, 1}, {4, 1, 1}, {5, 1, 2}, {5, 2, 1}, {5, 2, 2}, {6, 1, 2}, {6, 2, 2}} {
+			machines, away, failing := size[0], size[1], size[2]
+			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
+				t.Parallel()
+				c := warm(t, 1, machines, placed(machines, placeOf))
+				on := func(replicas []model.NodeID) []model.NodeID {
+					return slices.Concat(replicas, convert(replicas, func(id model.NodeID) model.NodeID { return worker(id.Number()) }))
+				}
+				c.sim.Isolate(on(c.founders[machines-away:])...)
+				c.sim.Run(2 * settledWithin)
+				for _, id := range on(c.founders[:failing]) {
+					c.sim.Node(id).Crash()
+				}
+				c.sim.Heal()
+				c.settle(2*time.Second, c.founders[failing:]...)
+			})
+		}
+	}
+}
+
+// Each zone has a replica, and its workers have machines of their own.
+func TestAZoneThatWasAwayStandsInForOneThatHasFailed(t *testing.T) {
+	t.Parallel()
+	for workers := 3; workers <= 6; workers++ {
+		zoneOf := func(id model.NodeID) int { return (id.Number()-1)%3 + 1 }
+		c := warm(t, 1, 3, placed(workers, func(id model.NodeID) (string, uint64) { return fmt.Sprint("rack-", zoneOf(id)), uint64(id) }))
+		in := func(zone int) []model.NodeID {
+			return slices.DeleteFunc(slices.Clone(c.witnesses), func(id model.NodeID) bool { return zoneOf(id) != zone })
+		}
+		c.sim.Isolate(in(3)...)
+		c.sim.Run(2 * settledWithin)
+		for _, id := range in(1) {
+			c.sim.Node(id).Crash()
+		}
+		c.sim.Heal()
+		c.settle(2*time.Second, node(2), node(3))
+	}
+}
+
+// That is what the two tests above cost.
+func TestARestartWaitsForADeadMachineWhoseAbsenceCouldNotEnd(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 3, placed(3, func(id model.NodeID) (string, uint64) { return "", uint64(id.Number()) }))
+	c.sim.Node(node(3)).Crash()
+	c.sim.Node(worker(3)).Crash()
+	c.sim.Run(2 * settledWithin)
+	c.sim.Node(node(2)).Crash()
+	c.start(node(2))
+	c.sim.Run(time.Second)
+	c.needsWordOfLoss(among(node(3)), node(2), node(1))
+}
+
+// A replica stalls, and before it goes on, another dies with two of three witnesses.
 func TestAnAbsenceThatCannotEndNamesTheCommandThatEndsIt(t *testing.T) {
 	t.Parallel()
 	c := warm(t, 1, 3, withWorkers)
 	c.sim.Node(node(3)).Pause()
-	c.sim.Node(worker(3)).Pause()
 	c.sim.Run(2 * settledWithin)
-	c.sim.Node(node(1)).Crash()
-	c.sim.Node(worker(1)).Crash()
+	for _, id := range among(node(1), worker(1), worker(2)) {
+		c.sim.Node(id).Crash()
+	}
 	c.sim.Node(node(3)).Resume()
-	c.sim.Node(worker(3)).Resume()
 	c.sim.Run(3 * time.Second)
 	if why := c.host(node(2), 0).Stuck(); !strings.Contains(why, "`reprise cluster lost journal-1`") {
 		t.Fatalf("it says %q", why)

@@ -36,7 +36,6 @@ type cluster struct {
 	wanted     []model.NodeID
 	witnesses  []model.NodeID
 	drained    []model.NodeID
-	resumedIn  uint64 // as the witnesses' topology has it
 	placeOf    func(model.NodeID) (zone string, machine uint64)
 	pace       time.Duration // between a leader's proposals; 0 for none
 	entryBytes int

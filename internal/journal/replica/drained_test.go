@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A lane grows onto nodes that its founders' disks call drained, while any one worker is down, and any founder that does not forget.
@@ -17,9 +16,6 @@ func TestALaneThatGrewOntoDrainedNodesIsNotForked(t *testing.T) {
 	for _, size := range [][2]int{{3, 5}, {4, 5}, {6, 7}} {
 		for _, started := range subsets(1<<len(workers) - 1) {
 			for _, folders := range []string{"kept", "wiped", "rolled back"} {
-				if folders == "rolled back" && size[0]%2 == 0 {
-					continue // The start seems to have lost a machine, and so allows for no such worker: see journal/limits.md.
-				}
 				t.Run(fmt.Sprintf("%d to %d, workers %03b, %s", size[0], size[1], started, folders), func(t *testing.T) {
 					t.Parallel()
 					c, all := warm(t, 1, size[0], withWorkers), nodes(size[1])
@@ -51,31 +47,37 @@ func TestALaneThatGrewOntoDrainedNodesIsNotForked(t *testing.T) {
 	}
 }
 
-// The workers have saved the newcomers' return, which lets the lane grow, and fail before it does.
-func TestWorkersThatFailJustAsALaneGrowsDoNotLetItFork(t *testing.T) {
+// Only the newcomers know of the growth, and the founders' files name some of them, as spares or as drained.
+func TestAGrowthThatEveryWorkerMissedDoesNotForkALane(t *testing.T) {
 	workers := among(worker(1), worker(2), worker(3))
 	for _, size := range [][2]int{{3, 5}, {4, 5}} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			t.Parallel()
-			c, all := warm(t, 1, size[0], withWorkers), nodes(size[1])
-			backups, stale := c.backUp(), len(all)/2
-			c.sim.Node(all[stale]).Crash()
-			c.resumedIn = 1
-			c.sim.Run(time.Second)
-			for _, id := range workers {
-				c.sim.Node(id).Crash()
-			}
-			c.growTo(all)
+		all := nodes(size[1])
+		for name, named := range map[string]struct{ spares, drained []model.NodeID }{
+			"all are drained": {drained: all[size[0]:]},
+			"one is drained":  {drained: all[len(all)-1:]},
+			"one is a spare":  {spares: all[len(all)-1:]},
+		} {
+			t.Run(fmt.Sprint(size, name), func(t *testing.T) {
+				t.Parallel()
+				c := warm(t, 1, size[0], withWorkers)
+				backups, stale := c.backUp(), len(all)/2
+				for _, id := range append(among(all[stale]), workers...) {
+					c.sim.Node(id).Crash()
+				}
+				c.growTo(all)
 
-			c.wanted, c.drained, c.resumedIn = nil, all[size[0]:], 0
-			for _, id := range slices.Concat(all[:stale], workers[:1]) {
-				c.sim.Node(id).Disk().Restore(backups[id])
-			}
-			c.start(slices.Concat(all[:stale+1], workers)...)
-			c.refuses(node(1), "waiting to hear from")
-			c.start(all...)
-			c.settle(5*time.Second, all...)
-		})
+				c.wanted, c.drained, c.witnesses = nil, named.drained, slices.Concat(workers, named.spares)
+				for _, id := range all[:stale] {
+					c.sim.Node(id).Disk().Restore(backups[id])
+				}
+				c.start(slices.Concat(all[:stale+1], workers)...)
+				c.sim.Run(10 * time.Second)
+				c.check()
+				c.refuses(node(1), "waiting to hear from")
+				c.start(all...)
+				c.settle(5*time.Second, all...)
+			})
+		}
 	}
 }
 
@@ -91,40 +93,34 @@ func (c *cluster) growTo(all []model.NodeID) {
 	c.sim.Run(time.Second) // for what is in flight
 }
 
-func TestDeadDrainedNodesHoldUpNoStartBesideMostWorkers(t *testing.T) {
+func TestAfterAPowerCutDeadSparesMustBeNamed(t *testing.T) {
 	t.Parallel()
-	for _, replicas := range []int{3, 4} {
-		c := warm(t, 1, replicas, withWorkers)
-		c.drained = nodes(7)[4:]
-		c.cutPower()
-		c.start(node(1), node(2), node(3), worker(1), worker(2))
-		if replicas == 3 { // Otherwise its machine is the one that is lost.
-			c.start(worker(3))
-		}
-		c.settle(5*time.Second, nodes(3)...)
+	for name, test := range map[string]struct {
+		replicas, workers     int
+		spares, drained, lost []model.NodeID
+		addsALane             bool
+	}{
+		"one is a spare":          {replicas: 3, workers: 3, spares: among(node(4))},
+		"three are drained":       {replicas: 3, workers: 3, drained: nodes(7)[4:]},
+		"a worker is missing too": {replicas: 3, workers: 2, drained: nodes(5)[3:]},
+		"so is a replica of four": {replicas: 4, workers: 2, drained: nodes(7)[4:], lost: among(node(4))},
+		"a lane has just come":    {replicas: 3, workers: 3, drained: nodes(7)[4:], addsALane: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := warm(t, 1, test.replicas, withWorkers)
+			c.cutPower()
+			if test.addsALane {
+				c.lanes = append(c.lanes, newCluster(t, 1, 0, 1).lanes...)
+				for id := range c.hosts {
+					c.hosts[id] = make([]*host, len(c.lanes))
+				}
+			}
+			up := slices.Concat(nodes(3), c.witnesses[:test.workers])
+			c.witnesses, c.drained = slices.Concat(c.witnesses, test.spares), test.drained
+			c.start(up...)
+			c.needsWordOfLoss(slices.Concat(test.lost, test.spares, test.drained), nodes(3)...)
+		})
 	}
-}
-
-func TestDeadDrainedNodesHoldUpNoStartThatLacksOneWorker(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, "(?s)waiting to hear from journal-4, journal-5.*still waiting for progress")
-	c := warm(t, 1, 3, withWorkers)
-	c.drained = nodes(5)[3:]
-	c.cutPower()
-	c.start(node(1), node(2), node(3), worker(1), worker(2))
-	c.settle(10*time.Second, nodes(3)...)
-}
-
-func TestDeadDrainedNodesHoldUpNoLaneThatIsAddedAsThePowerFails(t *testing.T) {
-	t.Parallel()
-	c := warm(t, 1, 3, withWorkers)
-	c.cutPower()
-	c.drained, c.lanes = nodes(7)[4:], append(c.lanes, newCluster(t, 1, 0, 1).lanes...)
-	for id := range c.hosts {
-		c.hosts[id] = make([]*host, len(c.lanes))
-	}
-	c.start(node(1), node(2), node(3), worker(1), worker(2), worker(3))
-	c.settle(5*time.Second, nodes(3)...)
 }
 
 func TestOneReplicaRestartsWhileAZoneWithTwoSparesIsDown(t *testing.T) {

@@ -241,6 +241,7 @@ func (g *Group) Waiting() string {
 	if doubt := g.doubt(c); doubt != "" && (c.silent == c.gone || c.excused || spares) {
 		return doubt
 	}
+	short, outsiders := g.shortfall(c), g.outsiders(c)
 	c, _ = c.lacking()
 	if len(c.unheard) == 0 && g.sawOnlyLeavers(c) {
 		c.lost = len(c.members.GetVoters())
@@ -254,7 +255,10 @@ func (g *Group) Waiting() string {
 		if spares {
 			advice = "it goes on without that in a few seconds"
 		} else if c.gone = len(c.unheard); c.coversEveryMajority() {
-			advice = startOrDeclare(c.unheard)
+			if short != "" {
+				return short
+			}
+			advice = startOrDeclare(slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.unheard, outsiders)))))
 		}
 		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; %s", names(c.unheard), advice)
 	}

@@ -5,9 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
@@ -49,39 +46,6 @@ func TestAReplicaRestartsWithoutADeadOneThoughNoWitnessEverHadRoom(t *testing.T)
 	c.sim.Node(node(2)).Crash()
 	c.start(node(2))
 	c.settle(10*time.Second, nodes(2)...)
-}
-
-func TestAMachineThatWasAwayStandsInForOneThatHasFailed(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, "after 10s, still waiting for progress")
-	c := warm(t, 1, 3, withWorkers)
-	c.sim.Isolate(node(3), worker(3))
-	c.sim.Run(2 * settledWithin)
-	c.sim.Node(node(1)).Crash()
-	c.sim.Node(worker(1)).Crash()
-	c.sim.Heal()
-	c.settle(10*time.Second, node(2), node(3))
-}
-
-// The third witness hears nothing of the absence's end.
-func TestTwoRolledBackWitnessesCostNoEntry(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, "differs from the committed log")
-	c := warm(t, 1, 3, withWorkers)
-	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-		m, _ := msg.(*meshpb.Attest)
-		return to.Node != worker(3) || m.GetRecord().GetAbsence().GetStage() < journalpb.Absence_STAGE_ENDING && m.GetRecord().GetTerm() <= 1
-	}
-	_, absent, other, backups := standIn(c)
-	c.sim.Node(absent).Crash()
-	for _, id := range among(other, worker(1), worker(2)) {
-		c.sim.Node(id).Crash()
-		c.sim.Node(id).Disk().Restore(backups[id])
-	}
-	c.start(other, worker(1), worker(2))
-	c.sim.Heal()
-	c.sim.Run(5 * time.Second)
-	c.check()
 }
 
 func TestALaneGoesOnThoughANewcomerDiesJustAfterItsReport(t *testing.T) {

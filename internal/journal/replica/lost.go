@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/witness"
 )
 
 // A silent voter may hold promises that a stale disk has forgotten. But if its machine is gone for good, it is itself
@@ -26,6 +27,25 @@ func (g *Group) DeclareLost(nodes []model.NodeID) {
 
 func (g *Group) isLost(node model.NodeID) bool {
 	return slices.ContainsFunc(g.peers, func(p *peer) bool { return p.node == node && p.lost })
+}
+
+// doubtLoss says why it is too early to act on an operator's word. Should that be wrong while a disk is old, only a worker
+// that is a witness can show it. The lost machines may have taken some along, so half of those that ran will do.
+func (g *Group) doubtLoss() string {
+	var workers, ran int
+	for node, m := range g.roll.answers {
+		if ran = max(ran, int(m.Record.GetWorkers())); node.Role() == model.Worker {
+			workers++
+		}
+	}
+	const why = "which would know if the lost machine holds the only copy of saved inputs"
+	if missing := min(max((ran+1)/2, enoughWorkers), witness.OutsideAZone) - workers; missing > 0 {
+		return fmt.Sprintf("waiting to hear from %d more of the workers that are witnesses, %s; start them, with their folders if those are left", missing, why)
+	}
+	if workers < ran && g.now < g.roll.newWorkerAt+rollCallFor {
+		return "asking the other witnesses, " + why
+	}
+	return ""
 }
 
 // startOrDeclare says what to do about nodes that are waited for.

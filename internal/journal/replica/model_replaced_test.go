@@ -25,7 +25,7 @@ type replacements struct {
 const (
 	declaresSilentLost flaw = "a silent node is taken for lost"
 	needsNoMajority    flaw = "a change is made without a majority"
-	asksNoWorker       flaw = "no worker need answer"
+	asksNoWorker       flaw = "no node outside the lane need answer"
 )
 
 // succession is a state.
@@ -165,7 +165,7 @@ func (l replacements) starts(voters, heard uint, newest bool) bool {
 	if l.flaw == declaresSilentLost {
 		t.gone = t.silent
 	}
-	if newest && l.formerDisksAreFree && l.flaw != asksNoWorker && t.needsWorker(l.size()-bits.OnesCount(voters|heard)) {
+	if newest && l.formerDisksAreFree && l.flaw != asksNoWorker && (bits.OnesCount(voters|heard) < l.size() || t.needsWorker()) {
 		return false
 	}
 	return t.suffices() || l.flaw == asksAMajority && t.unproven >= t.quorum()

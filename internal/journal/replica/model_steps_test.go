@@ -38,7 +38,8 @@ const (
 	asksNoWitness            flaw = "the census asks no witness"
 	excusesUnsettled         flaw = "an absence counts before it is settled"
 	oneWitnessEnds           flaw = "one witness can end an absence"
-	twoStaleWitnesses        flaw = "two witnesses are stale"
+	believesRestartedWitness flaw = "a witness that has restarted is believed"
+	asksOneWitnessTooFew     flaw = "the census does without two witnesses"
 )
 
 const ( // how far a change of voters has got
@@ -88,13 +89,13 @@ type modelWitness uint8
 
 const (
 	toldOfEnd modelWitness = 1 << iota
-	forgotEnd
+	restarted
 	answered
 )
 
 type world struct {
 	replicas  [6]modelReplica
-	witnesses [mostWitnesses]modelWitness
+	witnesses [4]modelWitness
 
 	election, begun, counted      bool
 	change, absence               uint8
@@ -312,7 +313,7 @@ func (l *modelLane) hear(w world, i int, next func(world)) {
 // ask has the census hear a witness, learn that it needs fewer reports, wait for its votes to expire, or end.
 func (l *modelLane) ask(w world, next func(world)) {
 	for i, witness := range w.witnesses[:l.witnesses] {
-		if n := w; w.knowsSettled && witness&(toldOfEnd|forgotEnd) != toldOfEnd {
+		if n := w; w.knowsSettled && (witness&(toldOfEnd|restarted) == 0 || witness&restarted != 0 && l.flaw == believesRestartedWitness) {
 			n.witnesses[i], n.underWay = witness|answered, w.underWay || l.flaw != keepsTestimony
 			next(n)
 		}
@@ -348,7 +349,10 @@ func (l *modelLane) hasHeardEnough(w *world) bool {
 }
 
 func (l *modelLane) covers(w *world, changed bool) bool {
-	voters := l.voters(w, changed)
+	voters, heard := l.voters(w, changed), l.witnessesThat(w, answered)
+	if l.flaw == asksOneWitnessTooFew {
+		heard++
+	}
 	t := tally{
 		voters:  bits.OnesCount(voters),
 		expired: w.waited || l.flaw == awaitsNoExpiry,
@@ -356,7 +360,7 @@ func (l *modelLane) covers(w *world, changed bool) bool {
 		led:     w.election || l.flaw == needsNoLeader,
 		deposed: l.deposes() && (!w.sawTerm || l.flaw == deposesNobody) && (w.knowsSequel || !w.sawChange),
 		excused: w.knowsSettled && !w.sawEnd &&
-			changed == w.absentAfterChange && (l.witnessesThat(w, answered) == l.witnesses || l.flaw == asksNoWitness),
+			changed == w.absentAfterChange && (wouldShowAnEnd(heard, l.witnesses) || l.flaw == asksNoWitness),
 	}
 	t.ungrown = w.knowsSequel || !w.sawChange
 	for i, r := range w.replicas {
@@ -419,18 +423,17 @@ func (l *modelLane) beginAbsence(w world, next func(world)) {
 	}
 }
 
-// endAbsence has a witness save the end or forget it, or all other voters hold it at once.
-// A witness that is wiped does the same harm as one that is rolled back.
+// endAbsence has a witness save the end or restart without it, or all other voters hold it at once.
+// Any number may restart. One that does so before it is told, or with the end on its disk, does less harm.
 func (l *modelLane) endAbsence(w world, next func(world)) {
-	stale := l.witnessesThat(&w, forgotEnd)
 	for i, witness := range w.witnesses[:l.witnesses] {
 		if n := w; witness&toldOfEnd == 0 && w.absence == absenceSettled {
 			if n.witnesses[i] |= toldOfEnd; l.witnessesThat(&n, toldOfEnd) >= endingWitnesses || l.flaw == oneWitnessEnds {
 				n.absence = absenceOver
 			}
 			next(n)
-		} else if witness&toldOfEnd != 0 && (stale == 0 || stale == 1 && l.flaw == twoStaleWitnesses) {
-			n.witnesses[i] |= forgotEnd
+		} else if witness&toldOfEnd != 0 {
+			n.witnesses[i] |= restarted
 			next(n)
 		}
 	}

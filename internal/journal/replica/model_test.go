@@ -17,26 +17,27 @@ var wholeModel = flag.Bool("whole-model", false, "search the guard's model witho
 func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
 	tier.Long(t)
 	for name, lane := range map[string]modelLane{
-		"three":                           {before: 3, after: 3},
-		"four":                            {before: 4, after: 4},
-		"five":                            {before: 5, after: 5},
-		"six":                             {before: 6, after: 6},
-		"four, some stuck":                {before: 4, after: 4, stuck: true},
-		"five, some stuck":                {before: 5, after: 5, stuck: true},
-		"six, some stuck":                 {before: 6, after: 6, stuck: true},
-		"three grow":                      {before: 3, after: 4},
-		"four shrink":                     {before: 4, after: 3},
-		"four grow":                       {before: 4, after: 5},
-		"five shrink":                     {before: 5, after: 4},
-		"five grow":                       {before: 5, after: 6},
-		"six shrink":                      {before: 6, after: 5},
-		"one of three absent":             {before: 3, after: 3, absent: 1, witnesses: 3},
-		"one of three absent, two see it": {before: 3, after: 3, absent: 1, witnesses: 2},
-		"one of four absent":              {before: 4, after: 4, absent: 1, witnesses: 2},
-		"one of five absent":              {before: 5, after: 5, absent: 1, witnesses: 2},
-		"two of five absent":              {before: 5, after: 5, absent: 2, witnesses: 2},
-		"three grow, with one absent":     {before: 3, after: 4, absent: 1, witnesses: 2},
-		"four shrink, with one absent":    {before: 4, after: 3, absent: 1, witnesses: 2},
+		"three":                            {before: 3, after: 3},
+		"four":                             {before: 4, after: 4},
+		"five":                             {before: 5, after: 5},
+		"six":                              {before: 6, after: 6},
+		"four, some stuck":                 {before: 4, after: 4, stuck: true},
+		"five, some stuck":                 {before: 5, after: 5, stuck: true},
+		"six, some stuck":                  {before: 6, after: 6, stuck: true},
+		"three grow":                       {before: 3, after: 4},
+		"four shrink":                      {before: 4, after: 3},
+		"four grow":                        {before: 4, after: 5},
+		"five shrink":                      {before: 5, after: 4},
+		"five grow":                        {before: 5, after: 6},
+		"six shrink":                       {before: 6, after: 5},
+		"one of three absent":              {before: 3, after: 3, absent: 1, witnesses: 3},
+		"one of three absent, two see it":  {before: 3, after: 3, absent: 1, witnesses: 2},
+		"one of three absent, four see it": {before: 3, after: 3, absent: 1, witnesses: 4},
+		"one of four absent":               {before: 4, after: 4, absent: 1, witnesses: 2},
+		"one of five absent":               {before: 5, after: 5, absent: 1, witnesses: 2},
+		"two of five absent":               {before: 5, after: 5, absent: 2, witnesses: 2},
+		"three grow, with one absent":      {before: 3, after: 4, absent: 1, witnesses: 2},
+		"four shrink, with one absent":     {before: 4, after: 3, absent: 1, witnesses: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && lane.before+lane.after == 11 {
@@ -76,7 +77,8 @@ func TestTheGuardsModelNeedsEachRule(t *testing.T) {
 		{flaw: asksNoWitness, before: 3, after: 3, absent: 1, witnesses: 3},
 		{flaw: excusesUnsettled, before: 3, after: 3, absent: 1, witnesses: 3},
 		{flaw: oneWitnessEnds, before: 3, after: 3, absent: 1, witnesses: 3},
-		{flaw: twoStaleWitnesses, before: 3, after: 3, absent: 1, witnesses: 3},
+		{flaw: believesRestartedWitness, before: 3, after: 3, absent: 1, witnesses: 3},
+		{flaw: asksOneWitnessTooFew, before: 3, after: 3, absent: 1, witnesses: 3},
 	} {
 		t.Run(fmt.Sprintf("%s, from %d to %d", lane.flaw, lane.before, lane.after), func(t *testing.T) {
 			t.Parallel()

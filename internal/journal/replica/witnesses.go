@@ -38,6 +38,8 @@ type rollCall struct {
 	// seen is how long each node has been sending something without a break.
 	seen   map[model.NodeID]span
 	record *journalpb.LaneRecord // all answers merged
+	// newWorkerAt is when a worker last answered for the first time.
+	newWorkerAt time.Duration
 }
 
 type span struct{ first, last time.Duration }
@@ -48,7 +50,7 @@ func (g *Group) SetWitnesses(nodes []model.NodeID, topology uint64) {
 	g.roll.witnesses, g.roll.topology = nodes, topology
 }
 
-// SetDrained follows SetWitnesses. It names the journal nodes that are asked only at a start, and the workers that run, most of which can answer for them.
+// SetDrained follows SetWitnesses. It names the journal nodes that are asked only at a start, and the workers that run.
 func (g *Group) SetDrained(drained, running []model.NodeID) {
 	g.roll.drained, g.roll.workers = drained, 0
 	for _, node := range running {
@@ -80,7 +82,7 @@ func (g *Group) attest() {
 
 func (g *Group) callRoll() {
 	if members := g.newestMembers(); len(members.GetVoters())%2 == 0 {
-		for _, node := range g.nonVoters(members, 0) {
+		for _, node := range g.nonVoters(members) {
 			if g.roll.answers[node] != nil { // hasNoNewcomer needs a fresh answer.
 				g.toWitness(node, &meshpb.Attest{Run: g.run})
 			}
@@ -139,6 +141,9 @@ func (g *Group) receiveTestimony(from model.NodeID, m *meshpb.Testimony) {
 	if m.Run != g.run || from.Role() == model.Agent || m.Record.GetIndex() > 0 && !validMembers(m.Record.Members) {
 		return
 	}
+	if g.roll.answers[from] == nil && from.Role() == model.Worker {
+		g.roll.newWorkerAt = g.now
+	}
 	g.roll.answers[from], g.roll.record = m, witness.Merge(g.roll.record, m.Record)
 	g.roll.answeredAt[from] = g.now
 	g.learnAbsence(m.Record.GetAbsence())
@@ -155,37 +160,17 @@ func (g *Group) answered(node model.NodeID) bool {
 	return g.roll.answers[node] != nil || seen.last >= seen.first+rollCallFor
 }
 
-// workersRuleOutGrowth reports whether so many remember anything that one would know if a drained node had been resumed, though so many are rolled back.
-// All but one save that before a lane grows onto it.
-func (g *Group) workersRuleOutGrowth(rolledBack int) bool {
-	var informed, running int
-	for node, m := range g.roll.answers {
-		if m.ResumedIn > g.roll.topology {
-			return false
-		}
-		if node.Role() == model.Worker && (m.Record.GetIndex() > 0 || m.Record.GetWorkers() > 0) {
-			informed, running = informed+1, max(running, int(m.Record.Workers))
-		}
-	}
-	most := witness.Most(running)
-	return informed >= max(most, min(most+rolledBack, running))
-}
-
-// nonVoters returns the journal nodes that the lane may have grown onto. A drain can be undone, so no replica's disk is believed about one.
-func (g *Group) nonVoters(members *journalpb.Members, rolledBackWorkers int) []model.NodeID {
-	nodes := slices.Concat(g.roll.witnesses, g.wanted)
-	if !g.workersRuleOutGrowth(rolledBackWorkers) {
-		nodes = append(nodes, g.roll.drained...)
-	}
-	slices.Sort(nodes)
+// nonVoters returns the journal nodes that the lane may have grown onto. A drain can be undone, so no disk is believed about one.
+func (g *Group) nonVoters(members *journalpb.Members) []model.NodeID {
+	nodes := slices.Sorted(slices.Values(slices.Concat(g.roll.witnesses, g.roll.drained, g.wanted)))
 	return slices.DeleteFunc(slices.Compact(nodes), func(node model.NodeID) bool {
 		return node.Role() != model.Journal || node == g.self || isVoter(members, node)
 	})
 }
 
-// outsiders returns the nonVoters that have not answered. It allows for one rolled-back worker, unless a silent voter's machine may have taken one along.
+// outsiders returns the nonVoters that have neither answered nor been declared lost.
 func (g *Group) outsiders(c census) []model.NodeID {
-	return slices.DeleteFunc(g.nonVoters(c.members, max(1-c.silent, 0)), func(node model.NodeID) bool {
+	return slices.DeleteFunc(g.nonVoters(c.members), func(node model.NodeID) bool {
 		return g.answered(node) || g.peer(node).lost || g.peer(node).report != nil
 	})
 }
@@ -193,30 +178,46 @@ func (g *Group) outsiders(c census) []model.NodeID {
 // hasNoNewcomer reports whether no other node can have been a voter at the moment of a census. A newcomer need not know of its promotion,
 // but holds the entry that made it a learner. So either the members name it, or its log goes beyond them, or it is one of the stale disks.
 func (g *Group) hasNoNewcomer(c census, since time.Duration) bool {
-	return isVoter(c.members, g.self) && len(c.members.GetLearners()) == 0 && !slices.ContainsFunc(g.nonVoters(c.members, 0), func(node model.NodeID) bool {
+	return isVoter(c.members, g.self) && len(c.members.GetLearners()) == 0 && !slices.ContainsFunc(g.nonVoters(c.members), func(node model.NodeID) bool {
 		m := g.roll.answers[node]
 		return (m == nil || time.Duration(m.Stamp) < since || m.LastIndex > c.floor.commit) && !g.isLost(node)
 	})
 }
 
 // needsWorker reports whether all who know of later members could be among the journal nodes that have not answered.
-func (t tally) needsWorker(outsiders int) bool {
-	return t.voters < selfReliant || outsiders > 0 || t.silent > t.gone && !t.excused
+func (t tally) needsWorker() bool { return t.voters < selfReliant || t.silent > t.gone && !t.excused }
+
+// trustsADisk is false if every majority has a voter that has been running.
+func (c census) trustsADisk() bool { return len(c.unheard)+c.unproven >= majority(c.members) }
+
+// shortfall says so if a witness has seen a commit that the heard logs lack. Only a voter that was not heard can make that up.
+func (g *Group) shortfall(c census) string {
+	seen := g.witnessed()
+	if !c.floor.log.before(seen) {
+		return ""
+	}
+	heard := slices.DeleteFunc(convert(c.members.GetVoters(), nodeID), func(node model.NodeID) bool { return slices.Contains(c.unheard, node) })
+	short := fmt.Sprintf("other nodes saw this lane commit entry %d of term %d, and the logs of %s end at %d of term %d",
+		seen.index, seen.term, names(heard), c.floor.log.index, c.floor.log.term)
+	if len(c.unheard) == 0 {
+		return short + "; restore their disks, " + recoveryAdvice
+	}
+	return fmt.Sprintf(`waiting to hear from %s, since %s; start what is down, which may hold the only copy of saved inputs, `+
+		`or if that cannot be done, see "A lost majority" in docs/recovery.md`, names(c.unheard), short)
 }
 
 // doubt says why the voters of a census may not be the lane's, or their logs not its latest. It is empty if there is no reason.
 func (g *Group) doubt(c census) string {
-	if len(c.unheard)+c.unproven < majority(c.members) {
-		return "" // every majority has a voter that has been running, so no disk is trusted
+	if !c.trustsADisk() {
+		return ""
 	}
 	if g.config.Objection != nil {
 		if objection := g.config.Objection(g.config.Lane, c.floor.log.index); objection != "" {
 			return objection
 		}
 	}
-	if seen := g.witnessed(); c.floor.log.before(seen) {
-		return fmt.Sprintf("other nodes saw this lane commit entry %d of term %d, and the logs of %s end at %d of term %d; restore their disks, %s",
-			seen.index, seen.term, names(convert(c.members.GetVoters(), nodeID)), c.floor.log.index, c.floor.log.term, recoveryAdvice)
+	if short := g.shortfall(c); short != "" {
+		return short
 	}
 	if p := g.betterInformed(); p != nil {
 		return fmt.Sprintf("waiting for the later topology that %s has", p.node)
@@ -231,16 +232,16 @@ func (g *Group) doubt(c census) string {
 			informed += int(min(g.roll.answers[node].GetRecord().GetIndex(), 1))
 		}
 	}
-	// Unless all have answered, the tally allows for one more voter. To outgrow that a lane takes two, and both know. So one may go unheard.
 	outsiders, few := g.outsiders(c), len(c.members.GetVoters()) < selfReliant
 	switch hasWorkers := slices.ContainsFunc(g.roll.witnesses, func(node model.NodeID) bool { return node.Role() == model.Worker }); {
-	case len(outsiders) > 1:
+	case len(outsiders) > 0:
 		return fmt.Sprintf("waiting to hear from %s, in case the lane has grown since this disk's time; %s", names(outsiders), startOrDeclare(outsiders))
-	case hasWorkers && workers == 0 && c.needsWorker(len(outsiders)):
+	case !hasWorkers:
+	case c.gone > 0 && !c.excused || slices.ContainsFunc(g.nonVoters(c.members), g.isLost):
+		return g.doubtLoss()
+	case workers == 0 && c.needsWorker():
 		return "waiting to hear from a worker, in case the lane has grown since this disk's time; start one"
-	case g.now >= g.guard.started+rollCallFor:
-		return ""
-	case len(outsiders) > 0 || hasWorkers && (workers < enoughWorkers || few && informed < enoughWorkers):
+	case g.now < g.guard.started+rollCallFor && (workers < enoughWorkers || few && informed < enoughWorkers):
 		return "asking other nodes whether the lane has grown since this disk's time"
 	}
 	return ""

@@ -27,7 +27,7 @@ func nodes(count int) (ids []model.NodeID) {
 
 func (c *cluster) topology() *journalpb.Topology {
 	return &journalpb.Topology{Nodes: convert(nodes(7), func(id model.NodeID) *journalpb.JournalNode {
-		return &journalpb.JournalNode{Id: uint32(id), ResumedIn: c.resumedIn}
+		return &journalpb.JournalNode{Id: uint32(id)}
 	})}
 }
 

@@ -20,28 +20,6 @@ func TestWordFromBeforeANodesStartVouchesForNoFile(t *testing.T) {
 	}
 }
 
-func TestADrainWaitsForANodeThatFallsSilentWithFiles(t *testing.T) {
-	type node = reprisev1.NodeStatus
-	handover := Handover{Node: "journal-1"}
-	for i, step := range []struct {
-		said  *node
-		waits bool
-	}{
-		{&node{}, false}, // It was down from the start.
-		{&node{Up: true, FilesAssumedMs: map[string]uint64{"journal-2": 1}}, false},
-		{&node{}, true},
-		{&node{Up: true, FilesOwed: 3}, true},
-		{&node{}, true},
-		{&node{Up: true}, false},
-		{&node{}, false},
-	} {
-		step.said.Node = handover.Node
-		if why := handover.Pending(&reprisev1.GetClusterResponse{Nodes: []*node{step.said}}); (why != "") != step.waits {
-			t.Errorf("at step %d, it waits for %q", i, why)
-		}
-	}
-}
-
 func TestOnlyADeadReplicaLeavesWhileOneThatStaysLacksFiles(t *testing.T) {
 	c := newTended(t, 4)
 	replicas := c.topology.Lanes[1].Replicas

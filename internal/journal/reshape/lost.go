@@ -22,8 +22,8 @@ func Lost(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, na
 		if err != nil || id.Role() != model.Journal {
 			return nil, "", fmt.Errorf("%q is not the name of a journal node; no lane waits for a lost worker or agent", text)
 		}
-		// A node whose disk is old may not know the lost one, so only a leader's topology can show a name to be wrong.
-		if p.lane(int(model.ControlLane)).GetLeader() != "" && !p.removed(text) {
+		// A node whose disk is old may not know the lost one, and a lane may wait for one that only the configuration names.
+		if !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return lane.Leader == "" }) && !p.removed(text) {
 			if _, err := p.member(text); err != nil {
 				return nil, "", err
 			}

@@ -76,7 +76,7 @@ func LatestNotice(notices []*journalpb.Topology, lineage string) (latest *journa
 // Each is drained as usual, so that no lane is left with fewer replicas. Until there is a node to take them, it loses its keys as soon as the lanes can spare it.
 func Dismiss(current *journalpb.Topology, status *reprisev1.GetClusterResponse) *journalpb.Topology {
 	for _, id := range current.Unwanted {
-		p := &plan{next: proto.CloneOf(current), status: status}
+		p := &plan{next: proto.CloneOf(current), status: status, acceptsLoss: true} // An operator has given its disk up already.
 		var err error
 		if slices.Contains(current.Drained, id) {
 			err = p.remove(name(id))

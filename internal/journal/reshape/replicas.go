@@ -131,6 +131,7 @@ func (p *plan) move(lane int, target []uint32) {
 				config.StillLeaving = append(config.StillLeaving, node.Id)
 			}
 		}
+		p.noteDebt(lane, step)
 		config.Replicas = step
 	}
 }
@@ -168,7 +169,7 @@ func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 	}
 	present := p.next.Lanes[set.Lane].Replicas
 	for _, id := range target {
-		if len(target) > len(present) && !p.awaitReturnKnown(id) { // A present one may have come by a move, which does not wait.
+		if len(target) > len(present) && !p.mayGrowWith(id) { // A present one may have come by a move, which does not wait.
 			return nil
 		}
 	}
@@ -207,9 +208,7 @@ func (p *plan) drainJournal(id uint32) (err error) {
 	if n := len(p.node(id).GetReplicas()); n > 0 && p.node(id).GetUp() && !p.node(id).DiskStuck {
 		p.await("%s has yet to delete %d lanes", name(id), n)
 	}
-	if owed := filesOwed(p.node(id)); owed != "" {
-		p.await("%s", owed)
-	}
+	p.awaitHandover(id)
 	return err
 }
 

@@ -22,13 +22,16 @@ type plan struct {
 	status *reprisev1.GetClusterResponse
 	// pending is the first thing found that the change waits for.
 	pending string
+	// acceptsLoss lets a node go that is down with the only copies of files.
+	acceptsLoss bool
 }
 
 // Step returns the topology to save next. If there is none, pending says what
 // the change waits for, and is empty once it is complete. status must list the nodes.
 func Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse, request *reprisev1.ChangeTopologyRequest) (next *journalpb.Topology, pending string, err error) {
-	p := &plan{next: proto.CloneOf(current), status: status}
+	p := &plan{next: proto.CloneOf(current), status: status, acceptsLoss: request.AcceptLoss}
 	p.resumeReturned()
+	p.noteHandovers()
 	switch change := request.Change.(type) {
 	case *reprisev1.ChangeTopologyRequest_Lanes:
 		err = p.addLanes(int(change.Lanes))

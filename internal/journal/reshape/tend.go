@@ -11,7 +11,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/journal/witness"
 )
 
 // DefaultReplaceAfter outlasts a machine's reboot.
@@ -58,7 +57,7 @@ func (t *Tender) leadStrays(topology *journalpb.Topology) bool {
 // HasWork reports whether Step may find any. A cluster that is well, or fully repaired, is not surveyed.
 func (t *Tender) HasWork(topology *journalpb.Topology) bool {
 	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || t.leadStrays(topology) || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
-		return t.overdue(topology, n.Id) || slices.Contains(topology.Silent, n.Id) && t.silentFor[n.Id] == 0 ||
+		return t.overdue(topology, n.Id) || (n.OwesFiles || slices.Contains(topology.Silent, n.Id)) && t.silentFor[n.Id] == 0 ||
 			slices.Contains(topology.Drained, n.Id) && replicates(topology, n.Id)
 	})
 }
@@ -83,6 +82,9 @@ func (t *Tender) step(p *plan, now model.Time) string {
 	}
 	if p.resumeReturned() {
 		return "resuming a journal node that was silent"
+	}
+	if p.changes(p.noteHandovers) {
+		return "noting that a journal node has handed over its files"
 	}
 	repairing := p.holdsBack(now) == ""
 	for _, node := range p.next.Nodes {
@@ -166,34 +168,6 @@ func (p *plan) undrain(id uint32) {
 	p.next.Drained = without(p.next.Drained, id)
 }
 
-// awaitReturnKnown reports whether a lane may grow, if it then has that node. A starting replica does without a drained node on the word of most workers.
-// If it and they had missed this node's return, they could fork the lane, together with the further stale disk that growth allows.
-func (p *plan) awaitReturnKnown(id uint32) bool {
-	if p.journal(id).ResumedIn == 0 {
-		return true
-	}
-	for _, other := range p.next.Nodes {
-		if p.node(other.Id).GetSavedTopologyVersion() < p.journal(id).ResumedIn {
-			p.await("%s may not know that %s is back, so no lane with that node can grow yet; start %[1]s, mend its disk, or `reprise cluster remove` it", name(other.Id), name(id))
-			return false
-		}
-	}
-	// A start counts the workers as those that answer remember them, so neither today's number nor a worker's drain matters.
-	var missing []string
-	first := witness.Of(p.next, nil)
-	for _, node := range p.status.Nodes {
-		worker, _ := model.ParseNode(node.Node)
-		if worker.Role() == model.Worker && (node.Witness || slices.Contains(first, worker)) && node.SavedTopologyVersion < p.journal(id).ResumedIn {
-			missing = append(missing, node.Node)
-		}
-	}
-	if len(missing) >= witness.Fewest {
-		p.await("%s may not know that %s is back, so no lane with that node can grow yet; start them, mend their disks, or `reprise cluster remove` them", strings.Join(missing, ", "), name(id))
-		return false
-	}
-	return true
-}
-
 // spreadAgain undoes the crowding of a zone that a repair had to accept while a node was away. It reports whether it changed anything.
 func (p *plan) spreadAgain() bool {
 	returned := func(id uint32) bool { return p.node(id).GetUp() }
@@ -237,8 +211,8 @@ func Notes(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, n
 	if len(replaced) > 0 {
 		notes = append(notes, fmt.Sprintf("the cluster has drained %s for silence, and takes back any that returns; `reprise cluster remove` those that are gone for good", strings.Join(replaced, ", ")))
 	}
-	if len(stopped) > 1 || len(stopped) > 0 && slices.ContainsFunc(topology.Lanes, func(lane *journalpb.LaneConfig) bool { return len(lane.Replicas)%2 == 0 }) {
-		notes = append(notes, fmt.Sprintf("if all nodes restart and a worker is missing, lanes may wait for %s, though drained; keep drained journal nodes running, or `reprise cluster remove` them", strings.Join(stopped, ", ")))
+	if len(stopped) > 0 {
+		notes = append(notes, fmt.Sprintf("after a power cut, lanes would wait for %s, though drained; keep drained journal nodes running, or `reprise cluster remove` them", strings.Join(stopped, ", ")))
 	}
 	if len(waiting) > 0 && why != "" {
 		notes = append(notes, fmt.Sprintf("the replicas of %s are not replaced, as %s", strings.Join(waiting, ", "), why))

@@ -229,109 +229,24 @@ func TestALaneIsSpreadAgainWhenAZonesNodeReturns(t *testing.T) {
 	}
 }
 
-func TestALaneGrowsOntoNodesThatWereSilentOnlyOnceAllKnowOfTheirReturn(t *testing.T) {
-	c := newTended(t, 5)
-	c.distort = func(s *reprisev1.GetClusterResponse) {
-		for _, node := range s.Nodes {
-			if node.Up {
-				node.SavedTopologyVersion = c.topology.Version
+func TestALaneGrowsWithANodeThatWasDrainedOnlyOnceNoEarlierReleaseCanRun(t *testing.T) {
+	// The node is a newcomer, or has come by a move.
+	for _, resumed := range []int{3, 4} {
+		for semantics, grows := range map[uint32]bool{5: false, 6: true} {
+			c := newTended(t, 4)
+			c.topology.Semantics, c.topology.Drained = semantics, []uint32{journal(resumed)}
+			(&plan{next: c.topology}).undrain(journal(resumed))
+			next, why, err := Step(c.topology, c.survey(), onNodes(1, 2, 3, 4))
+			if err != nil || (next != nil) != grows || strings.Contains(why, "`reprise cluster finalize`") == grows {
+				t.Errorf("under semantics %d it grows: %t, and waits for %q; %v", semantics, next != nil, why, err)
 			}
-		}
-	}
-	grow := func() (pending string) {
-		for range 4 {
-			wanted, why, _ := Step(c.topology, c.survey(), onNodes(1, 2, 3, 4, 5))
-			c.save(wanted)
-			c.settle()
-			pending = why
-		}
-		return pending
-	}
-	c.silence(4, 5)
-	c.pass(6 * time.Minute)
-	c.silence(3)
-	if why := grow(); !strings.Contains(why, "journal-3 may not know that journal-4 is back") {
-		t.Errorf("it waits for %q", why)
-	}
-	c.wantOn(0, 1, 2, 3)
-	c.silence()
-	grow()
-	c.wantOn(0, 1, 2, 3, 4, 5)
-}
-
-func TestALaneGrowsOntoANodeThatAnOperatorResumedOnlyIfThatIsHeard(t *testing.T) {
-	c := newTended(t, 5)
-	c.topology.Drained = []uint32{c.topology.Nodes[4].Id}
-	(&plan{next: c.topology}).undrain(c.topology.Nodes[4].Id)
-	c.topology.Version++
-	for down, want := range map[string]string{
-		"journal-3": "journal-3 may not know that journal-5 is back", "worker-1 worker-3": "worker-1, worker-3 may not know", "worker-3": "",
-	} {
-		status := c.survey()
-		status.Nodes = slices.DeleteFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return strings.HasPrefix(n.Node, "worker") })
-		status.Nodes = append(status.Nodes, []*reprisev1.NodeStatus{{Node: "worker-1"}, {Node: "worker-2"}, {Node: "worker-3"}}...)
-		for _, node := range status.Nodes {
-			if node.Up = !strings.Contains(down, node.Node); node.Up {
-				node.SavedTopologyVersion = c.topology.Version
-			}
-		}
-		if next, why, err := Step(c.topology, status, onNodes(1, 2, 3, 4, 5)); err != nil || (next != nil) != (want == "") || !strings.Contains(why, want) {
-			t.Errorf("with %s down, it grows: %t, and waits for %q; %v", down, next != nil, why, err)
 		}
 	}
 }
 
-func TestGrowthOntoAResumedNodeGoesByWhatDisksHold(t *testing.T) {
-	type node = reprisev1.NodeStatus
-	for title, test := range map[string]struct {
-		nodes string
-		fault func(*node)
-		want  string
-	}{
-		"the return is only in memory": {"journal-3", func(n *node) { n.SavedTopologyVersion-- }, "journal-3 may not know"},
-		"a spare saved it and stopped": {"journal-6", func(n *node) { n.Up, n.TopologyVersion = false, 0 }, ""},
-		"two of five were down":        {"worker-4 worker-5", func(n *node) { n.Up, n.SavedTopologyVersion = false, 0 }, "worker-4, worker-5 may not know"},
-		"two saved it and stopped":     {"worker-4 worker-5", func(n *node) { n.Up = false }, ""},
-		"two have yet to save it":      {"worker-2 worker-3", func(n *node) { n.SavedTopologyVersion-- }, "worker-2, worker-3 may not know"},
-		"one has yet to save it":       {"worker-2", func(n *node) { n.SavedTopologyVersion-- }, ""},
-		"two recruits lack it":         {"worker-6 worker-7", func(n *node) { n.SavedTopologyVersion, n.Witness = 0, true }, "worker-6, worker-7 may not know"},
-		"two other workers lack it":    {"worker-6 worker-7", func(n *node) { n.SavedTopologyVersion = 0 }, ""},
-	} {
-		c := newTended(t, 6)
-		c.topology.Version++
-		c.topology.Nodes[4].ResumedIn = c.topology.Version
-		status := c.survey()
-		status.Nodes = slices.DeleteFunc(status.Nodes, func(n *node) bool { return roleOf(n) == model.Worker })
-		for i := range 7 {
-			status.Nodes = append(status.Nodes, &node{Node: model.NodeOf(model.Worker, i+1).String(), Up: true})
-		}
-		for _, n := range status.Nodes {
-			if n.TopologyVersion, n.SavedTopologyVersion = c.topology.Version, c.topology.Version; strings.Contains(test.nodes, n.Node) {
-				test.fault(n)
-			}
-		}
-		if next, why, err := Step(c.topology, status, onNodes(1, 2, 3, 4, 5)); err != nil || (next != nil) != (test.want == "") || !strings.Contains(why, test.want) {
-			t.Errorf("%s: it grows: %t, and waits for %q; %v", title, next != nil, why, err)
-		}
-	}
-}
-
-func TestGrowthWaitsAlsoForTheReturnOfANodeThatCameByAMove(t *testing.T) {
+func TestRepairTakesAResumedSpareDuringAnUpgrade(t *testing.T) {
 	c := newTended(t, 4)
-	c.topology.Nodes[2].ResumedIn = c.topology.Version
-	if next, why, err := Step(c.topology, c.survey(), onNodes(1, 2, 3, 4)); err != nil || next != nil || !strings.Contains(why, "may not know that journal-3 is back") {
-		t.Errorf("it grows: %t, and waits for %q; %v", next != nil, why, err)
-	}
-}
-
-func TestRepairTakesAResumedSpareWhoeverHasMissedItsReturn(t *testing.T) {
-	c := newTended(t, 4)
-	c.topology.Nodes[3].ResumedIn = c.topology.Version
-	c.distort = func(s *reprisev1.GetClusterResponse) {
-		for _, node := range s.Nodes {
-			node.SavedTopologyVersion = 0
-		}
-	}
+	c.topology.Semantics, c.topology.Nodes[3].ResumedIn = 5, c.topology.Version
 	c.silence(1)
 	c.pass(6 * time.Minute)
 	c.wantOn(0, 2, 3, 4)
@@ -395,7 +310,7 @@ func TestDrainedNodesThatAStartMayWaitForAreNoted(t *testing.T) {
 	c.silence(4, 5)
 	c.pass(6 * time.Minute)
 	two := strings.Join(Notes(c.topology, c.survey(), 0), "\n")
-	if strings.Contains(one, "lanes may wait") || !strings.Contains(two, "lanes may wait for journal-4, journal-5") {
+	if !strings.Contains(one, "lanes would wait for journal-4, though") || !strings.Contains(two, "lanes would wait for journal-4, journal-5") {
 		t.Errorf("it says %q of one, and %q of two", one, two)
 	}
 }

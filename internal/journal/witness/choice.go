@@ -14,8 +14,8 @@ import (
 const (
 	// workers is how many should be witnesses. Each keeps a connection to every journal node.
 	workers = 5
-	// outsideAZone of them should be left when any zone is lost. More are taken for that.
-	outsideAZone = 3
+	// OutsideAZone of them should be left when any zone is lost. More are taken for that.
+	OutsideAZone = 3
 	// forgetCallerAfter is longer than a worker takes to call on a thousand journal nodes.
 	forgetCallerAfter = 2 * time.Minute
 )
@@ -47,12 +47,6 @@ func Drained(topology *journalpb.Topology) (nodes []model.NodeID) {
 	return nodes
 }
 
-// Fewest is the least that Most can be. No lane grows onto a node that was once drained while that many have not saved its return.
-const Fewest = 2
-
-// Most is how many of so many workers can tell a starting replica that its lane has not grown onto drained nodes.
-func Most(workers int) int { return max(workers/2+1, Fewest) }
-
 func isGone(topology *journalpb.Topology, node model.NodeID) bool {
 	return slices.Contains(topology.Removed, uint32(node)) || slices.Contains(topology.Drained, uint32(node))
 }
@@ -80,7 +74,7 @@ func Recruits(topology *journalpb.Topology, running []Candidate, serving []model
 	for len(free) > 0 {
 		best := slices.MinFunc(free, func(a, b Candidate) int { return inZone.With(a.Zone) - inZone.With(b.Zone) })
 		// A second or third in the largest zone makes up for the loss of another that is as large.
-		spreads := best.Zone != "" && inZone[best.Zone] < outsideAZone && all-inZone.With("") < outsideAZone
+		spreads := best.Zone != "" && inZone[best.Zone] < OutsideAZone && all-inZone.With("") < OutsideAZone
 		if all >= workers && !spreads {
 			break
 		}

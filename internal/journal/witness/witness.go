@@ -68,12 +68,10 @@ type Witness struct {
 	lanes    map[uint32]*journalpb.LaneRecord
 	log      *wal.Log
 	callers  *Callers
-	// recalled are the absences that the disk held at the start.
-	recalled map[uint32]*journalpb.Absence
-	zone     string
-	machine  uint64
-	// resumedIn is as in the file, which has savedResumedIn so far.
-	resumedIn, savedResumedIn uint64
+	// opened has, for each lane, the last absence whose opening this run was the first to hear of.
+	opened  map[uint32]*journalpb.Absence
+	zone    string
+	machine uint64
 
 	// recruited says that some lane has addressed this run.
 	recruited bool
@@ -97,24 +95,17 @@ type tick struct{}
 // Describe asks a witness for its Condition. None comes while it waits for its disk.
 type Describe struct{}
 
-// Condition says whether a witness has been told of any lane, and the last return of a drained node that its disk holds.
-type Condition struct {
-	Informed  bool
-	ResumedIn uint64
-}
+// Condition says whether a witness has been told of any lane.
+type Condition struct{ Informed bool }
 
 // New starts a witness from what the node's disk holds. topology returns the latest that the node knows.
 func New(env actor.Env, files disk.FS, topology func() *journalpb.Topology) *Witness {
-	w := &Witness{env: env, disk: files, topology: topology, lanes: map[uint32]*journalpb.LaneRecord{}, callers: new(Callers)}
+	w := &Witness{env: env, disk: files, topology: topology, callers: new(Callers)}
+	w.lanes, w.opened = map[uint32]*journalpb.LaneRecord{}, map[uint32]*journalpb.Absence{}
 	if saved, err := load(files); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		env.Log().Warn("cannot read what this node has witnessed; the lanes' leaders will tell it again", "error", err)
 	} else {
 		maps.Copy(w.lanes, saved.GetLanes())
-		w.resumedIn, w.savedResumedIn = saved.GetResumedIn(), saved.GetResumedIn()
-	}
-	w.recalled = map[uint32]*journalpb.Absence{}
-	for lane, record := range w.lanes {
-		w.recalled[lane] = record.GetAbsence()
 	}
 	env.Send(env.Self(), tick{})
 	return w
@@ -184,10 +175,9 @@ func (w *Witness) Receive(from actor.Addr, msg any) {
 			w.callers.hear(from.Node, w.env.Uptime())
 		}
 	case Describe:
-		w.env.Send(from, Condition{Informed: len(w.lanes) > 0, ResumedIn: w.savedResumedIn})
+		w.env.Send(from, Condition{Informed: len(w.lanes) > 0})
 	case tick:
 		w.callers.expire(w.env.Uptime())
-		w.noteReturns()
 		w.showPresence()
 		actor.OnBeat(w.env, tickEvery, tick{})
 	}
@@ -200,20 +190,11 @@ func (w *Witness) note(lane uint32, told *journalpb.LaneRecord) {
 		return
 	}
 	w.lanes[lane], w.dirty = merged, true
+	if a := merged.Absence; a != known.GetAbsence() && a.Stage == journalpb.Absence_STAGE_OPEN {
+		w.opened[lane] = a
+	}
 	if merged.Term != known.GetTerm() || merged.Absence != known.GetAbsence() || !proto.Equal(merged.Members, known.GetMembers()) {
 		w.saveAt = 0
-	}
-}
-
-// noteReturns keeps a worker from answering for a drained node that has been resumed. A lane may grow onto that while the worker is down.
-func (w *Witness) noteReturns() {
-	if w.env.Self().Node.Role() != model.Worker {
-		return
-	}
-	for _, node := range w.topology().Nodes {
-		if node.ResumedIn > w.resumedIn {
-			w.resumedIn, w.dirty, w.saveAt = node.ResumedIn, true, 0
-		}
 	}
 }
 
@@ -242,13 +223,10 @@ func (w *Witness) Flush() {
 	}
 	for _, q := range w.asked {
 		lane, _ := q.from.Port.Lane()
-		m := &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved, ResumedIn: w.resumedIn}
-		if workers := w.lanes[uint32(model.ControlLane)].GetWorkers(); m.Record == nil && workers > 0 {
-			m.Record = &journalpb.LaneRecord{Workers: workers} // It has not been wiped, so the lane is new.
-		}
+		m := &meshpb.Testimony{Run: q.run, Stamp: q.stamp, Record: Merge(w.lanes[uint32(lane)], w.logged(lane)), Unsaved: w.unsaved, ResumedIn: anyMayBeResumed}
 		m.Zone, m.Machine = zones.OfWorker(w.topology(), uint32(w.env.Self().Node), w.zone), w.machine
-		if old, told := w.recalled[uint32(lane)], m.Record.GetAbsence(); old != nil {
-			m.Recalled = old.Term == told.GetTerm() && old.Index == told.GetIndex()
+		if opened, told := w.opened[uint32(lane)], m.Record.GetAbsence(); told != nil {
+			m.Recalled = opened == nil || opened.Term != told.Term || opened.Index != told.Index
 		}
 		if w.log != nil {
 			m.LastIndex = w.log.Last(lane)
@@ -260,13 +238,10 @@ func (w *Witness) Flush() {
 
 // save writes the file, if need be in the room of the spare.
 func (w *Witness) save() error {
-	data := model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes, ResumedIn: w.resumedIn})
+	data := model.Marshal(&journalpb.WitnessFile{Format: format, Lanes: w.lanes, ResumedIn: anyMayBeResumed})
 	err := disk.WriteChecked(w.disk, fileName, data)
 	if err != nil && w.disk.Remove(spareName) == nil {
 		w.hasSpare, err = false, disk.WriteChecked(w.disk, fileName, data)
-	}
-	if err == nil {
-		w.savedResumedIn = w.resumedIn
 	}
 	if !w.hasSpare {
 		w.hasSpare = takeRoom(w.disk, max(roomBytes-len(data), 0)) == nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
@@ -51,7 +52,7 @@ func (w *world) survivors() []*simnet.Node {
 	return slices.DeleteFunc(w.machines(), func(n *simnet.Node) bool { return n.ID() == w.gone })
 }
 
-// loseOneThenRestart needs no operator, even if a disk is stale by then.
+// loseOneThenRestart needs no operator for one restart, even if that disk is stale by then. A power cut also restarts the witnesses, and so needs one.
 func (w *world) loseOneThenRestart() {
 	const absenceSettles = 2500 * time.Millisecond
 	w.lose(w.anyReplica())
@@ -68,6 +69,9 @@ func (w *world) loseOneThenRestart() {
 		}
 		for _, n := range stopped {
 			n.Start()
+		}
+		if len(stopped) > 1 {
+			w.demandWait(func(*journalpb.LaneConfig) []model.NodeID { return []model.NodeID{w.gone} })
 		}
 	})
 }
@@ -92,7 +96,7 @@ func (w *world) followAdvice() {
 		if !m.Up() || advice == nil {
 			continue
 		}
-		if strings.Fields(advice[1])[0] != w.gone.String() {
+		if advice[1] != w.gone.String() {
 			w.violated(Progress, "%s blames %s, but %s is gone", m.ID(), advice[1], w.gone)
 		}
 		for _, other := range w.journals {
@@ -100,6 +104,73 @@ func (w *world) followAdvice() {
 		}
 	}
 	w.net.After(time.Second, w.followAdvice)
+}
+
+// demandWait follows a power cut after which each lane must wait for some nodes, if awaited names any, and errors must say so.
+// An operator's word then reaches only those lanes, so that the others must go on unaided.
+func (w *world) demandWait(awaited func(*journalpb.LaneConfig) []model.NodeID) {
+	const started, patience = time.Second, 3 * time.Second // which outlasts every wait of a census
+	for lane, config := range w.latestTopology().Lanes {
+		lost := awaited(config)
+		if len(lost) == 0 {
+			continue
+		}
+		w.faultsEnd = max(w.faultsEnd, w.net.Now()+started+patience)
+		w.net.After(started, func() {
+			epoch := w.journal.ledgers[lane].Seal.Epoch
+			w.net.After(patience, func() {
+				if w.journal.ledgers[lane].Seal.Epoch != epoch {
+					w.violated(Saved, "after a power cut, lane %d went on without %v, whose disks it cannot know", lane, lost)
+				}
+				w.checkBlame(model.LaneID(lane), lost)
+				w.declareLost(model.LaneID(lane), lost)
+			})
+		})
+	}
+}
+
+// stuck returns what each replica of a lane says that an operator must do.
+func (w *world) stuck(lane model.LaneID) (reasons []string) {
+	for _, m := range w.journals {
+		if m.Up() && slices.Contains(m.running.Lanes(), lane) {
+			if reason := m.running.View(lane).Stuck(); reason != "" {
+				reasons = append(reasons, reason)
+			}
+		}
+	}
+	return reasons
+}
+
+// checkBlame demands that some replica advises to declare those nodes lost, and no node that runs.
+func (w *world) checkBlame(lane model.LaneID, lost []model.NodeID) {
+	reasons := w.stuck(lane)
+	if !slices.ContainsFunc(reasons, func(reason string) bool {
+		var named []string
+		if advice := lostAdvice.FindStringSubmatch(reason); advice != nil {
+			named = strings.Fields(advice[1])
+		}
+		return !slices.ContainsFunc(w.journals, func(m *journalMachine) bool {
+			isNamed := slices.Contains(named, m.ID().String())
+			return isNamed && !w.absent(m.ID()) || !isNamed && slices.Contains(lost, m.ID())
+		})
+	}) {
+		w.violated(Progress, "%v are gone, but lane %d says %q", lost, lane, reasons)
+	}
+}
+
+// declareLost repeats an operator's word, as the command does, until a lane no longer waits.
+func (w *world) declareLost(lane model.LaneID, lost []model.NodeID) {
+	if len(w.stuck(lane)) == 0 {
+		return
+	}
+	word := new(meshpb.NodesLost)
+	for _, node := range lost {
+		word.Nodes = append(word.Nodes, uint32(node))
+	}
+	for _, m := range w.journals {
+		m.Post(actor.Addr{Node: m.ID(), Port: actor.LanePort(lane)}, word)
+	}
+	w.net.After(time.Second, func() { w.declareLost(lane, lost) })
 }
 
 // loseAFounder strikes as the operator asks for a new lane.

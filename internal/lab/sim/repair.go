@@ -6,13 +6,14 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
-	// One seed in repairedEvery loses journal machines one after another, and has no operator.
+	// One seed in repairedEvery loses journal machines one after another, and has an operator only to tell a lane after a power cut that nodes outside it are gone.
 	repairedEvery = 31
 	// It has mostLosses spares.
 	mostLosses   = 3
@@ -108,7 +109,8 @@ func (r *repair) loseNext(left int) {
 	})
 }
 
-// cutPower restarts all that are not lost. Once in a run, a journal node returns with its disk from before all replacements.
+// cutPower restarts all that are not lost, and each lane then waits for any lost one that is none of its replicas.
+// Once in a run, a journal node returns with its disk from before all replacements.
 func (r *repair) cutPower() {
 	r.log.Info("fault", "at", r.net.Now(), "kind", "power cut")
 	for _, n := range r.machines() {
@@ -121,6 +123,9 @@ func (r *repair) cutPower() {
 		r.journals[i].Disk().Restore(r.backups[i])
 		r.backups = nil
 	}
+	r.demandWait(func(lane *journalpb.LaneConfig) []model.NodeID {
+		return slices.DeleteFunc(slices.Clone(r.dark), func(node model.NodeID) bool { return slices.Contains(lane.Replicas, uint32(node)) })
+	})
 }
 
 // awaitWhole runs a function once no passing fault is left, and every lane has only healthy voters, as many as it began with.

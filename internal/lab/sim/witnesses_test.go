@@ -52,19 +52,35 @@ func TestAMajorityRestartsBesideWhicheverWorkersRun(t *testing.T) {
 			}
 			net.Run(5 * time.Second)
 
+			serves := func() bool {
+				before := *epoch
+				return before > 0 && net.RunUntil(15*time.Second, func() bool { return *epoch > before+5 })
+			}
 			restarted := []model.NodeID{journal(2), journal(3)}
+			restart := func() {
+				for _, id := range restarted {
+					net.Node(id).Crash()
+				}
+				net.Run(2 * time.Second)
+				for _, id := range restarted {
+					net.Node(id).Start()
+				}
+			}
+			if restart(); !serves() {
+				t.Fatal("two replicas of three do not serve, though the third had long been absent")
+			}
+
 			for number := c.first + c.lost; number <= c.last; number++ {
 				restarted = append(restarted, model.NodeOf(model.Worker, number))
 			}
-			for _, id := range restarted {
-				net.Node(id).Crash()
+			if restart(); serves() {
+				t.Fatal("they believe witnesses that have restarted too")
 			}
-			net.Run(2 * time.Second)
-			for _, id := range restarted {
-				net.Node(id).Start()
+			for _, id := range restarted[:2] {
+				net.Node(id).Post(actor.Addr{Node: id, Port: actor.PortMain}, &meshpb.NodesLost{Nodes: []uint32{uint32(journal(1))}})
 			}
-			if before := *epoch; before == 0 || !net.RunUntil(15*time.Second, func() bool { return *epoch > before+5 }) {
-				t.Error("two replicas of three do not serve, though the third had long been absent")
+			if !serves() {
+				t.Error("they do not serve on an operator's word")
 			}
 		})
 	}

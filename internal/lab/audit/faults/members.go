@@ -164,27 +164,38 @@ func (s *Stage) replace(ctx context.Context, status *reprisev1.GetClusterRespons
 	return s.Cluster.Retire(id)
 }
 
-// goneThenRestart keeps the leader dead, and then cuts the power. The others must come back unaided.
+// goneThenRestart keeps the leader dead, and then restarts the other journal nodes, which must come back unaided. A power cut follows.
 func (s *Stage) goneThenRestart(ctx context.Context) error {
-	return s.without(ctx, func(model.NodeID) error { return s.verifiesOn(ctx) }, absenceSettles)
+	return s.without(ctx, func(gone model.NodeID, others []model.NodeID) error {
+		err := s.verifiesOn(ctx)
+		load.Sleep(ctx, absenceSettles)
+		journals := slices.DeleteFunc(slices.Clone(others), func(id model.NodeID) bool { return id.Role() != model.Journal })
+		return errors.Join(err, s.restartAfter(ctx, unchanged, journals...), s.verifiesOn(ctx), s.cutPowerWithout(ctx, gone, others))
+	})
 }
 
-// goneInPowerCut loses the leader in a power cut. Errors must name the command that then restores service.
+// goneInPowerCut loses the leader in a power cut.
 func (s *Stage) goneInPowerCut(ctx context.Context) error {
-	return s.without(ctx, func(gone model.NodeID) error {
-		err := load.Await(ctx, func() error {
-			_, err := client.Call(ctx, s.Load.API.RetryingFor(3*time.Second), client.API.ListDevices, &reprisev1.ListDevicesRequest{})
-			if err == nil || !strings.Contains(err.Error(), "`reprise cluster lost "+gone.String()+"`") {
-				return fmt.Errorf("the error does not name the way out: %w", err)
-			}
-			return nil
-		})
-		return errors.Join(err, s.operator().DeclareLost(ctx, []string{gone.String()}), s.verifiesOn(ctx))
-	}, 0)
+	return s.without(ctx, func(gone model.NodeID, others []model.NodeID) error { return s.cutPowerWithout(ctx, gone, others) })
 }
 
-// without kills the leader, and that long afterwards restarts every other node. The leader returns only after a function has run.
-func (s *Stage) without(ctx context.Context, meanwhile func(model.NodeID) error, after time.Duration) error {
+// cutPowerWithout restarts all nodes but one that is dead. Errors must name the command that then restores service.
+func (s *Stage) cutPowerWithout(ctx context.Context, gone model.NodeID, others []model.NodeID) error {
+	if err := s.restartAfter(ctx, unchanged, others...); err != nil {
+		return err
+	}
+	err := load.Await(ctx, func() error {
+		_, err := client.Call(ctx, s.Load.API.RetryingFor(3*time.Second), client.API.ListDevices, &reprisev1.ListDevicesRequest{})
+		if err == nil || !strings.Contains(err.Error(), "`reprise cluster lost "+gone.String()+"`") {
+			return fmt.Errorf("the error does not name the way out: %w", err)
+		}
+		return nil
+	})
+	return errors.Join(err, s.operator().DeclareLost(ctx, []string{gone.String()}), s.verifiesOn(ctx))
+}
+
+// without kills the leader, which returns only after a function has run.
+func (s *Stage) without(ctx context.Context, meanwhile func(gone model.NodeID, others []model.NodeID) error) error {
 	gone, err := s.pick(ctx, leader)
 	if err == nil {
 		s.fault.Node, err = gone.String(), s.Cluster.Kill(gone)
@@ -192,10 +203,6 @@ func (s *Stage) without(ctx context.Context, meanwhile func(model.NodeID) error,
 	if err != nil {
 		return err
 	}
-	if after > 0 {
-		err = s.verifiesOn(ctx)
-		load.Sleep(ctx, after)
-	}
 	others := slices.DeleteFunc(s.Cluster.Nodes(), func(id model.NodeID) bool { return id == gone })
-	return errors.Join(err, s.restartAfter(ctx, unchanged, others...), meanwhile(gone), s.Cluster.StartNode(gone))
+	return errors.Join(meanwhile(gone, others), s.Cluster.StartNode(gone))
 }

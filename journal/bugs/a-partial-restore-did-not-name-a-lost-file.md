@@ -1,11 +1,18 @@
 # A partial restore did not name a lost file
 
-**How it showed.** Seed 2005 of the horizon's generated test failed.
+**How it showed.** A file's claim was deleted from the archive, and `restore --partial` did not list its job.
 
-**Found by.** The horizon's generated test.
+**Found by.** Seed 2005 of the horizon's generated test.
 
-**Cause.** Probably this: just after a restart, `awaitsReceipt` has no last span, and lets a file leave a node before a receipt names it. That takes a very short `keep_local`, or a disk that is short.
+**Cause.** Only a receipt makes a restore miss a claim, and it names those that the nodes hold. The seed saves a file, and restarts the nodes with a `keep_local` of 1 ms while its segment is open.
+A claim stayed for its receipt only once some archiver had asked the node, so after the start it left at once.
 
-**Fix.** None. The one that was tried broke `TestAnOldFileStaysWhileItsUploadIsYoung`, and was dropped.
+**Fix.** A start counts as an archiver's question about all time. The wait for the next question is now 90 s, since at 60 s it could end just before an idle lane's segment.
 
-**Test.** None is marked.
+**What failed.** An earlier attempt broke `TestAnOldFileStaysWhileItsUploadIsYoung`, whose store has no archiver. The wait now begins in `Run`, so that test stands.
+We also weighed reading pins, which list a claim's files, as a second record. But a pin is written before its upload, so a disaster during one would have every later restore miss a file that was never saved.
+
+**Test.** `TestAFileStaysForItsSegmentAfterARestart`. The seed takes two minutes.
+
+**Limit.** With a tiny `keep_local` or a short disk, a claim still goes unnamed if it leaves while its lane's archiving stands still, or between a failed upload and the next. So does one in a segment that a restored cluster archives again.
+The file is in the archive all the same. Only a later loss of its claim goes unlisted.

@@ -6,8 +6,8 @@
 
 **Cause.** A receipt names the claims that the nodes hold. With a short disk or a tiny `keep_local`, they had dropped it before its segment closed.
 
-**Fix.** A claim stays until an archiver has been told of it, or for about a minute.
+**Fix.** A claim stays until an archiver has been told of it, or for 90 s.
 
 **Test.** `TestAFileThatMayLeaveAtOnceIsNamedByItsSegment`.
 
-**Cost.** A claim still goes unnamed if it is dropped while the archivers are over a minute behind, or before a node's first segment since its start.
+**Cost.** A claim can [still go unnamed](a-partial-restore-did-not-name-a-lost-file.md).

@@ -22,6 +22,8 @@ import (
 const (
 	// claimLag bounds how long after its time a claim can be acknowledged.
 	claimLag = 3 * piecePatience
+	// spanAwaited is more than an idle lane takes to close its next segment.
+	spanAwaited = 90 * time.Second
 	// A job that needs its files is asked about again after awaitedFor.
 	awaitedFor = time.Minute
 )
@@ -83,7 +85,7 @@ type askedSpan struct {
 // awaitsReceipt reports whether a claim stays for its segment, whose receipt alone would make a restore miss it. That gives way to archivers which stand still.
 func (s *Store) awaitsReceipt(c *claim) bool {
 	last := s.lastSpan.Load()
-	return last != nil && !c.named.Load() && c.Time >= last.from && time.Since(last.at) < claimLag
+	return last != nil && !c.named.Load() && c.Time >= last.from && time.Since(last.at) < spanAwaited
 }
 
 // archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged. It passes over one that has expired.

@@ -84,6 +84,8 @@ func Open(config Config) *Store {
 
 // Run gives other holders what they lack, and deletes what need not stay, until the context ends.
 func (s *Store) Run(ctx context.Context) {
+	// Until an archiver asks, any claim may be of a segment that is still open.
+	s.lastSpan.CompareAndSwap(nil, &askedSpan{math.MinInt64, time.Now()})
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for _, tend := range []func() error{

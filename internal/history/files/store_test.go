@@ -252,6 +252,30 @@ func TestAFileThatMayLeaveAtOnceIsNamedByItsSegment(t *testing.T) {
 	}
 }
 
+// Seed 2005 of the horizon's generated test found this.
+func TestAFileStaysForItsSegmentAfterARestart(t *testing.T) {
+	objects, release := store.NewMemory()
+	defer release()
+	kept, err := archive.Open(objects.Location())
+	c := newCluster(t, Config{Archive: kept, KeepLocal: time.Nanosecond})
+	c.must(err)
+	c.must(c.nodes[0].save(alice, small))
+	over, end := context.WithCancel(t.Context())
+	end()
+	for _, n := range c.nodes {
+		n.start()
+		n.Run(over) // It takes no step, so that the test can.
+		c.must(n.release(t.Context()))
+	}
+	named, err := c.nodes[0].Secure(t.Context(), &historypb.Summary{Lane: 1, End: &historypb.Position{Time: time.Now().UnixNano()}})
+	if c.must(err); len(named) != 1 {
+		t.Errorf("the receipt would name %q", named)
+	}
+	if c.must(c.nodes[0].release(t.Context())); len(c.nodes[0].shelf.all()) > 0 {
+		t.Error("the file stays once it is named")
+	}
+}
+
 func TestASweptFileIsNotArchivedAgainByANodeThatHasYetToHearOfTheRecord(t *testing.T) {
 	objects, release := store.NewMemory()
 	defer release()

@@ -73,7 +73,7 @@ What earlier releases stored is the lineage `root`, and its `id` may be empty. T
 | The archive's notices | `Growth`, removed nodes, revoked keys, and revoked tokens | A journal node reads them before it serves, for 2 s at most, and twice a second while it hears of no epoch. They only ever refuse. |
 | `Growth`, in `identity` and `client.json` | How many journal nodes there have ever been, signed for one lineage | It counts only if its signer is not removed or revoked. A node that is shown more than it knows asks its control lane. If that knows no more either, the node stops for good. |
 
-A node keeps for good every ended lineage that its origin, a journal node or a worker names. Journal nodes also read the archive's origins every 5 s.
+A node keeps for good every ended lineage that its origin, a journal node or a worker names, [unless the word is a stranger's](bugs/a-strangers-word-ended-a-lineage.md). Journal nodes also read the archive's origins every 5 s.
 
 ## If its files are lost
 

@@ -62,7 +62,7 @@ The generator demanded that a worker follow any lineage that was put back. It no
 [Three things broke](bugs/the-root-lineage-was-mistaken.md), all in the root lineage. Two ways to stop a sound cluster remain, both found by reading. Each is reported by `reprise cluster` and ended by `--accept-loss`:
 
 - A journal node or worker of a recovery that was abandoned, or rehearsed on copies, meets the parent.
-- Clusters of the first two releases have no id, and their drills have no name. So one of them takes the end of `root` from another's archive, or from a worker that has kept another's folder.
+- Clusters of the first two releases have no id, and their drills have no name. So one of them takes the end of `root` from another's archive, or, [while its own cannot be read](bugs/a-strangers-word-ended-a-lineage.md), from a worker that has kept another's folder.
 
 **Logs.** Logs of each of the three releases, run with a `keep_local` of 1 ms, were recovered without their archive at the first start of this one. So were logs that a restore had just written. None was refused, and no entry was given up.
 A log lets go only of entries before each shard's lasting checkpoint, and a restore begins a log there, so `lacksCheckpoint` demands no more than both leave.

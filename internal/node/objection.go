@@ -27,7 +27,12 @@ func (o *Options) objection(ctx context.Context, lanes int) func(model.LaneID, u
 	}
 	if o.Cluster.Archive != "" {
 		// No context ends the wait for a folder's server.
-		time.AfterFunc(testimonyWithin, func() { testimony.CompareAndSwap(nil, new(archive.Testimony)) })
+		time.AfterFunc(testimonyWithin, func() {
+			if ctx.Err() == nil {
+				o.identity.NoteEnded(nil, false)
+			}
+			testimony.CompareAndSwap(nil, new(archive.Testimony))
+		})
 		location := o.Cluster.ArchiveLocation()
 		go func() {
 			for ; ; history.Sleep(ctx, endedEvery) {
@@ -35,7 +40,7 @@ func (o *Options) objection(ctx context.Context, lanes int) func(model.LaneID, u
 				if ctx.Err() != nil {
 					return
 				}
-				o.identity.NoteEnded(said.Ended)
+				o.identity.NoteEnded(said.Ended, said.Whole)
 				// Only what was archived before the start tells against the logs.
 				if lanes > 0 {
 					testimony.Store(&said)

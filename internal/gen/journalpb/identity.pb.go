@@ -97,7 +97,9 @@ type Identity struct {
 	// Only on the links of a journal node that holds entries: the replicas of the control lane.
 	Control []uint32 `protobuf:"varint,30,rep,packed,name=control,proto3" json:"control,omitempty"`
 	// Only on links: the encoded Origin of its lineage, if that has one.
-	Origin        []byte `protobuf:"bytes,31,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin []byte `protobuf:"bytes,31,opt,name=origin,proto3" json:"origin,omitempty"`
+	// For some of the ended lineages, the journal nodes on whose word alone it knows that. Since semantics 6.
+	Tellers       map[string]*Tellers `protobuf:"bytes,125,rep,name=tellers,proto3" json:"tellers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,58 @@ func (x *Identity) GetOrigin() []byte {
 	return nil
 }
 
+func (x *Identity) GetTellers() map[string]*Tellers {
+	if x != nil {
+		return x.Tellers
+	}
+	return nil
+}
+
+// Journal nodes whose own origins name a lineage as ended.
+type Tellers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tellers) Reset() {
+	*x = Tellers{}
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tellers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tellers) ProtoMessage() {}
+
+func (x *Tellers) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tellers.ProtoReflect.Descriptor instead.
+func (*Tellers) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tellers) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // Word that a cluster has had so many journal nodes, removed ones included.
 type Growth struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -217,7 +271,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +283,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +296,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Growth) GetJournals() uint32 {
@@ -285,7 +339,7 @@ type ArchiveOwner struct {
 
 func (x *ArchiveOwner) Reset() {
 	*x = ArchiveOwner{}
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +351,7 @@ func (x *ArchiveOwner) String() string {
 func (*ArchiveOwner) ProtoMessage() {}
 
 func (x *ArchiveOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +364,7 @@ func (x *ArchiveOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveOwner.ProtoReflect.Descriptor instead.
 func (*ArchiveOwner) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveOwner) GetFormat() uint32 {
@@ -340,7 +394,7 @@ type Operators struct {
 
 func (x *Operators) Reset() {
 	*x = Operators{}
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +406,7 @@ func (x *Operators) String() string {
 func (*Operators) ProtoMessage() {}
 
 func (x *Operators) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_identity_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_identity_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +419,7 @@ func (x *Operators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operators.ProtoReflect.Descriptor instead.
 func (*Operators) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_identity_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Operators) GetFormat() uint32 {
@@ -389,7 +443,7 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"!reprise/journal/v1/identity.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x1dreprise/journal/v1/lane.proto\"7\n" +
 	"\vClusterName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\tR\alineage\"\x81\x03\n" +
+	"\alineage\x18\x02 \x01(\tR\alineage\"\x9f\x04\n" +
 	"\bIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\x04name\x18\x02 \x01(\v2\x1f.reprise.journal.v1.ClusterNameR\x04name\x12\x14\n" +
@@ -400,7 +454,13 @@ const file_reprise_journal_v1_identity_proto_rawDesc = "" +
 	"\boutgrown\x18\a \x01(\v2\x1a.reprise.journal.v1.GrowthR\boutgrown\x12\x14\n" +
 	"\x05ended\x18\t \x03(\tR\x05ended\x12\x18\n" +
 	"\acontrol\x18\x1e \x03(\rR\acontrol\x12\x16\n" +
-	"\x06origin\x18\x1f \x01(\fR\x06originJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"\x84\x01\n" +
+	"\x06origin\x18\x1f \x01(\fR\x06origin\x12C\n" +
+	"\atellers\x18} \x03(\v2).reprise.journal.v1.Identity.TellersEntryR\atellers\x1aW\n" +
+	"\fTellersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.reprise.journal.v1.TellersR\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\x14\x10\x15\"\x1f\n" +
+	"\aTellers\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x84\x01\n" +
 	"\x06Growth\x12\x1a\n" +
 	"\bjournals\x18\x02 \x01(\rR\bjournals\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12 \n" +
@@ -425,28 +485,32 @@ func file_reprise_journal_v1_identity_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_identity_proto_rawDescData
 }
 
-var file_reprise_journal_v1_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_journal_v1_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_journal_v1_identity_proto_goTypes = []any{
 	(*ClusterName)(nil),  // 0: reprise.journal.v1.ClusterName
 	(*Identity)(nil),     // 1: reprise.journal.v1.Identity
-	(*Growth)(nil),       // 2: reprise.journal.v1.Growth
-	(*ArchiveOwner)(nil), // 3: reprise.journal.v1.ArchiveOwner
-	(*Operators)(nil),    // 4: reprise.journal.v1.Operators
-	(*Topology)(nil),     // 5: reprise.journal.v1.Topology
-	(*Token)(nil),        // 6: reprise.journal.v1.Token
+	(*Tellers)(nil),      // 2: reprise.journal.v1.Tellers
+	(*Growth)(nil),       // 3: reprise.journal.v1.Growth
+	(*ArchiveOwner)(nil), // 4: reprise.journal.v1.ArchiveOwner
+	(*Operators)(nil),    // 5: reprise.journal.v1.Operators
+	nil,                  // 6: reprise.journal.v1.Identity.TellersEntry
+	(*Topology)(nil),     // 7: reprise.journal.v1.Topology
+	(*Token)(nil),        // 8: reprise.journal.v1.Token
 }
 var file_reprise_journal_v1_identity_proto_depIdxs = []int32{
 	0, // 0: reprise.journal.v1.Identity.name:type_name -> reprise.journal.v1.ClusterName
-	5, // 1: reprise.journal.v1.Identity.founding:type_name -> reprise.journal.v1.Topology
-	2, // 2: reprise.journal.v1.Identity.growth:type_name -> reprise.journal.v1.Growth
-	2, // 3: reprise.journal.v1.Identity.outgrown:type_name -> reprise.journal.v1.Growth
-	0, // 4: reprise.journal.v1.ArchiveOwner.name:type_name -> reprise.journal.v1.ClusterName
-	6, // 5: reprise.journal.v1.Operators.tokens:type_name -> reprise.journal.v1.Token
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 1: reprise.journal.v1.Identity.founding:type_name -> reprise.journal.v1.Topology
+	3, // 2: reprise.journal.v1.Identity.growth:type_name -> reprise.journal.v1.Growth
+	3, // 3: reprise.journal.v1.Identity.outgrown:type_name -> reprise.journal.v1.Growth
+	6, // 4: reprise.journal.v1.Identity.tellers:type_name -> reprise.journal.v1.Identity.TellersEntry
+	0, // 5: reprise.journal.v1.ArchiveOwner.name:type_name -> reprise.journal.v1.ClusterName
+	8, // 6: reprise.journal.v1.Operators.tokens:type_name -> reprise.journal.v1.Token
+	2, // 7: reprise.journal.v1.Identity.TellersEntry.value:type_name -> reprise.journal.v1.Tellers
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_identity_proto_init() }
@@ -462,7 +526,7 @@ func file_reprise_journal_v1_identity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_identity_proto_rawDesc), len(file_reprise_journal_v1_identity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,8 @@ type Testimony struct {
 	Committed []uint64
 	// Ended has the lineages of the cluster that recoveries have ended.
 	Ended []string
+	// Whole says that the origin of every lineage was read, in an archive that bears the cluster's id.
+	Whole bool
 }
 
 // Testify returns as much as can be read of a cluster's lineage. It lists no lane, so a long history does not slow it.
@@ -33,10 +35,11 @@ func Testify(ctx context.Context, location string, cluster Cluster, lanes int) (
 		return said
 	}
 	// The root may not write to an archive that a later lineage has named, but must learn from it that it has ended.
-	ids, _ := a.lineageIDs(ctx)
+	ids, err := a.lineageIDs(ctx)
+	said.Whole = err == nil && len(ids) > 0
 	for _, id := range ids {
-		origin, _ := a.originOf(ctx, id)
-		said.Ended = append(said.Ended, origin.GetEnded()...)
+		origin, err := a.originOf(ctx, id)
+		said.Ended, said.Whole = append(said.Ended, origin.GetEnded()...), said.Whole && err == nil
 	}
 	reading.Wait()
 	return said

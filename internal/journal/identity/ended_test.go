@@ -7,12 +7,10 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Clusters of the first two releases have no id. The worker's folder is of another such cluster, which was recovered.
 func TestAWorkerOfAnotherClusterWithoutAnIDEndsNoLineage(t *testing.T) {
-	knownbug.Fails(t, "which a recovery has replaced")
 	sound, other, worker := newNode(t, model.Journal, 1), newNode(t, model.Journal, 1), newNode(t, model.Worker, 1)
 	sound.cfg.ID, other.cfg.ID, worker.cfg.ID = "", "", ""
 	sound.work().start()
@@ -22,6 +20,15 @@ func TestAWorkerOfAnotherClusterWithoutAnIDEndsNoLineage(t *testing.T) {
 	if meet(worker.start(), sound); sound.Ended() != nil {
 		t.Error(sound.Ended())
 	}
+	sound.NoteEnded(nil, true)
+	sound.NoteEnded(nil, false)
+	if meet(worker, sound); sound.Ended() != nil {
+		t.Errorf("once the archive has spoken: %v", sound.Ended())
+	}
+	// The worker may as well be the cluster's own, so without the archive its word stands.
+	meet(worker, sound.start())
+	sound.NoteEnded(nil, false)
+	wantError(t, sound.Ended(), "which a recovery has replaced")
 }
 
 func TestOnlyARecoveryEndsALineage(t *testing.T) {
@@ -94,7 +101,6 @@ func TestARemovedNodeEndsNoLineage(t *testing.T) {
 }
 
 func TestARemovedNodeEndsNoLineageThroughOneThatMissedTheRemoval(t *testing.T) {
-	knownbug.Fails(t, "which a recovery has replaced")
 	party, members := journals(t, "a")[2], journals(t, "a")
 	party.must(party.Enter("b", &historypb.Origin{Lineage: "a", Ended: Ending(nil, "a")}, party.Founding))
 	topology := proto.CloneOf(party.Founding)
@@ -104,4 +110,15 @@ func TestARemovedNodeEndsNoLineageThroughOneThatMissedTheRemoval(t *testing.T) {
 	if meet(members[1], members[0]); members[0].Ended() != nil {
 		t.Error(members[0].Ended())
 	}
+	worker := newNode(t, model.Worker, 1).start()
+	meet(worker, party)
+	if meet(worker.start(), members[0]); members[0].Ended() != nil {
+		t.Errorf("through a worker: %v", members[0].Ended())
+	}
+	// One teller that is a member is enough.
+	member := journals(t, "a")[1]
+	member.must(member.Enter("b", party.Origin(), member.Founding))
+	meet(worker, member)
+	meet(worker, members[0])
+	wantError(t, members[0].Ended(), "which a recovery has replaced")
 }

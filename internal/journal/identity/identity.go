@@ -70,6 +70,8 @@ type Record struct {
 	// brought is the word of growth that peers have shown before there was a listener.
 	brought  map[model.NodeID]*journalpb.Growth
 	listener func(*journalpb.Growth)
+	// These say that since the start the archive has told which lineages have ended, and that it has failed to.
+	archiveRead, archiveSilent bool
 }
 
 // Open reads a node's record, or begins one. It refuses a folder that holds the journal of another cluster, or of one with
@@ -136,7 +138,7 @@ func (r *Record) read(journal bool) (_ *journalpb.Identity, err error) {
 // resume takes up the record of a folder that is this cluster's.
 func (r *Record) resume(saved *journalpb.Identity, journal bool) error {
 	r.known.Name.Lineage, r.known.Archive, r.known.Blank = saved.GetName().GetLineage(), saved.Archive, saved.Blank
-	r.known.Growth, r.known.Ended = saved.Growth, saved.Ended
+	r.known.Growth, r.known.Ended, r.known.Tellers = saved.Growth, saved.Ended, saved.Tellers
 	if saved.Outgrown != nil && journal {
 		if r.known.Outgrown = saved.Outgrown; !r.AcceptLoss {
 			return errOutgrown

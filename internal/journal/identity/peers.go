@@ -3,7 +3,6 @@ package identity
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,7 +30,7 @@ func (r *Record) Meet(from model.NodeID, msg proto.Message) error {
 	defer r.mu.Unlock()
 	r.settle()
 	err := r.conflict(from, said)
-	if slices.Contains(r.topology.GetRemoved(), uint32(from)) {
+	if r.isRemoved(uint32(from)) {
 		return err // It is let in only to be told so, and nothing that it says counts.
 	}
 	if err == nil {

@@ -124,5 +124,5 @@ func (r *Record) Rejoin(cause error) (bool, error) {
 	if err := forgetLineage(r.Disk); err != nil {
 		return true, err
 	}
-	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Lineage: found.lineage}, Ended: r.known.Ended})
+	return true, write(r.Disk, &journalpb.Identity{Format: format, Name: &journalpb.ClusterName{Id: r.ID, Lineage: found.lineage}, Ended: r.known.Ended, Tellers: r.known.Tellers})
 }

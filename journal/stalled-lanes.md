@@ -28,7 +28,7 @@ All of this waits for semantics 6, since an earlier release would call such an a
 
 - A segment is archived when it closes. A log still lets it go only once it is hashed.
 - A chain that is over 32 epochs behind ends a segment after 5 s.
-- A replica of a data lane that has stood still for 2 s archives the rest of its log as a **tail**, with the files that its reachable holders name.
+- A replica of a data lane that has stood still for 2 s archives the rest of its log as a **tail**, with the files that its reachable holders name. Each further tail of one segment waits twice as long.
 - If lane 0 is archived for over 4 s past the verified epoch, the restore's first node writes every lane out, and cuts only what rests on a lost entry. The plan has each lane's end, so that all nodes build the same logs. A recovery that goes back to the archive does the same. Every job is set back, as after any restore, so no command runs again.
 
 A tail includes entries that are not known to be committed. A follower learns of a commit one message late, and by then its crossings may be stamped elsewhere. But the lane may later go on with other entries. So

@@ -73,6 +73,9 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		return Cut{}, fmt.Errorf("archive %s %w yet", a.location, ErrEmpty)
 	}
 	next, _, err := a.SealOf(ctx, &historypb.Origin{Extent: extent}, model.ControlLane, uint64(cut.Epoch+1))
+	if err != nil && !IsLoss(err) {
+		return Cut{}, err
+	}
 	cut.Overhangs = err == nil && rules.Of(next).ArchivesUnverified() && time.Duration(ends[model.ControlLane].GetTime()-int64(next.Time)) > leastOverhang
 	return cut, nil
 }

@@ -110,7 +110,9 @@ func isLater(now, then *historypb.Origin) bool {
 
 // reach returns the time at which a restore from an origin ends, or a little more.
 func (a *Archive) reach(ctx context.Context, at *historypb.Origin) (model.Time, error) {
-	if cut, err := a.CutAt(ctx, at.Extent); err != nil || !cut.Overhangs {
+	if cut, err := a.CutAt(ctx, at.Extent); err != nil && !IsLoss(err) && !errors.Is(err, ErrEmpty) {
+		return 0, err
+	} else if !cut.Overhangs {
 		return a.timeOf(ctx, at.Epoch)
 	}
 	last, err := a.Summary(ctx, model.ControlLane, at.Extent[model.ControlLane]-1)

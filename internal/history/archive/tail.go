@@ -42,6 +42,8 @@ type standstill struct {
 	index    uint64
 	since    time.Time
 	archived *historypb.EntryId
+	// So many tails of a segment have been archived. Each doubles the wait for the next, since a lane that takes inputs while the control lane is stalled never closes it.
+	segment, tails uint64
 }
 
 func tailKey(stem string, last *historypb.EntryId) string {
@@ -54,7 +56,10 @@ func (a *Archiver) archiveTail(ctx context.Context) error {
 	if at := lane.Status().Position.Index; at != still.index || still.since.IsZero() {
 		still.index, still.since = at, time.Now()
 	}
-	if a.Log == nil || lane.Lane == model.ControlLane || time.Since(still.since) < stalledAfter || !rules.Of(lane.Seal()).ArchivesUnverified() || !lane.Whole() || a.archived != lane.Closed() {
+	if still.segment != a.archived {
+		still.segment, still.tails = a.archived, 0
+	}
+	if a.Log == nil || lane.Lane == model.ControlLane || time.Since(still.since) < stalledAfter<<still.tails || !rules.Of(lane.Seal()).ArchivesUnverified() || !lane.Whole() || a.archived != lane.Closed() {
 		return nil
 	}
 	last := &historypb.EntryId{Index: a.Log.Last(lane.Lane)}
@@ -75,7 +80,7 @@ func (a *Archiver) archiveTail(ctx context.Context) error {
 	}
 	err := a.writeTail(ctx, tail, last)
 	if err == nil {
-		still.archived = last
+		still.archived, still.tails = last, still.tails+1
 	}
 	return err
 }

@@ -24,7 +24,7 @@ program the same files, clocks and messages, and demand different things of it. 
 | A worker that an upgrade leaves down | [The roll](roll.md#what-is-left) | `TestAWorkerThatStaysDownAfterAnUpgradeIsMissed` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
-| A counter and a checkpoint | [Scripts](../docs/scripts.md#resuming) | `test_a_resume_in_place_gives_what_an_unbroken_run_would`, with a counter after the last request |
+| A counter and a checkpoint, under `--in-place` | [Scripts](../docs/scripts.md#resuming) | None. Without the flag both are right: `test_a_resume_gives_what_an_unbroken_run_would` |
 
 The tests of one copy, replaced folders, a false word, an absence, a growth, spares and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
 
@@ -189,4 +189,4 @@ The proof does not cover a lock that `run`'s own thread keeps. The kernel's coun
 
 One script adds 1 to the number in a file, once. Another counts the number up to 2, and writes it after each round. Both read 0, write 1, and are killed before any further request.
 Resumed in that folder, both read 1, write 2 and end. The second is right and must go on, or no script could use its own checkpoints. So the first succeeds too, with 2 in place of 1.
-Putting the 0 back would serve both, but [loses others' writes](same-work.md#not-chosen), and all the work that a checkpoint holds. The proof covers only a resume in the same folder that takes nothing back.
+The proof covers only a resume that takes the folder as it is. By default a resume runs in [a copy of the folder as it was](baseline.md), which serves both, and costs the work that a checkpoint holds.

@@ -22,32 +22,7 @@ A resume compares no files or environment variables, since a step is where a scr
 `changes.py` compares the script's variables, lists, dicts and objects slot by slot. It keeps a step's changes only if they are new plain data that nothing else holds, and if undoing them gives the first hashes back.
 `traces.py` sees what no hash shows: which objects are one, caches, open files and libraries' settings.
 
-**Reprise changes a user's file only to repeat a skipped step's recorded write, or to drop a finished step's second one.**
-`writes.py` follows a step's files by audit hooks. For a file that is not as a skipped step left it:
-
-| The file | The resume |
-|---|---|
-| Is over 1 MiB, and was replaced before anything looked at it | Does without that version |
-| Is missing, is as this step found it or a recorded one left it, or was written anew by this start | Puts it back, or if it was not kept, runs the step again |
-| Was updated by the step, and has changed since | Leaves it, as it may hold another job's rows |
-| Is anything else | Runs the step again, and drops an addition that the file already had, byte for byte |
-
-Lines that a step logged or printed into a file are added unless the file has them from an earlier start.
-A step that runs again, and changes its variables as before, leaves a file as it found it, if all the new bytes went through its own handles.
-
-## Changes that come twice
-
-**A resume stops before it uses a file to which the job has made one change twice.** `repeats.py` decides that, and changes no file.
-Each step, and the code outside steps, logs a mark of what it found in a file when it first builds on that. A strand is *behind* while its record has later requests.
-
-| A resume | Counts as a repeat if the file has moved on from the mark, and | It stops |
-|---|---|---|
-| Appends | The strand is behind, or the file has those bytes, or the script has looked at nothing that the job left | When the file is read, saved or named to a program, also in a later start |
-| Reads and rewrites | The strand is behind, and the content changes | Before its next request, once the file is closed |
-| Reads after a skipped step | A later step has marked it | At once |
-
-A mark before an addition waits for the journal, which costs one round trip for each step and file. Runners start in a new folder, and log none.
-Unseen are files outside the script's folders, hidden ones, what other programs and compiled code read or update, a doubled file's copy or renamed folder, and updates of a file that stays open, or is touched or renamed first. An update after the last request [cannot be judged](limits.md#a-counter-and-a-checkpoint).
+A step's files are found by listing, and put back only into folders that began as the job found them. [The baseline](baseline.md) has that rule.
 
 ## Seeds
 
@@ -57,8 +32,7 @@ A pool's tasks are seeded likewise, from the state in which the worker first had
 ## Not chosen
 
 - **Taking back the job's changes of files before a resume.** It was built, and dropped before any release: it [lost files](bugs/a-resume-deleted-a-files-only-copy.md) and [others' writes](bugs/a-resume-destroyed-another-jobs-writes.md).
-  Nothing shows for sure whose a change is, and some cannot be taken back, so it left [a folder that had never existed](bugs/a-resume-took-back-results-but-not-their-marks.md). A doubled row can be mended, and a lost file cannot.
-- **Stopping at a repeated addition.** Every script with a log makes one, and few read it.
+  Nothing shows for sure whose a change is, and some cannot be taken back, so it left [a folder that had never existed](bugs/a-resume-took-back-results-but-not-their-marks.md). [A private copy](baseline.md) takes nothing back.
 - **Noting each generator as it is made.** NumPy's take no weak references, and a step could not tell its own draws from another thread's.
 - **Taking the recorded result of a step whose variables differ.** It may depend on them. Only variables that it just prints or logs are passed over. A step that uses a run's `uuid4` otherwise, and returns a timing, stops a resume once that is emitted.
 - **Skipping a step without its changes.** Every later step would then differ from its record, and new ones would compute from the stale value.
@@ -66,6 +40,5 @@ A pool's tasks are seeded likewise, from the state in which the worker first had
 ## Costs and limits
 
 - Each call hashes all that it can reach, before and after. One that changes something hashes it a third time.
-- Between two skipped steps, a script that reads a large file which they update sees its latest content. A step that runs again may find a folder that it made.
 - Libraries' module variables, other than generators, are not walked. Nor is what compiled code reads on a helper, beyond the files on a program's command line.
 - A job of format 1 or 2 keeps its seeds and its steps' old comparison, in `format2.py`, and its maps get no helpers.

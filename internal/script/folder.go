@@ -15,13 +15,10 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
+	"github.com/reprise-grid/reprise/internal/script/workspace"
 )
 
-const (
-	bytecodeFolder = "__pycache__"
-	// copyPrefix and a job's number name the folder for a copy of its files.
-	copyPrefix = "reprise-job-"
-)
+const bytecodeFolder = workspace.BytecodeFolder
 
 // bundleOf returns the files that a record has.
 func bundleOf(r *record.Record) (*Bundle, error) {
@@ -59,7 +56,7 @@ func (at site) missesFile(first record.Environment, failure string) error {
 
 // siteHere returns the user's own folders, if they have the bundle's files just where a copy would. A job that began in a copy keeps to one.
 func (b *Bundle) siteHere(working string, job uint64) (site, bool) {
-	if filepath.Base(b.Folder) == fmt.Sprint(copyPrefix, job) && b.Folder != working {
+	if filepath.Base(b.Folder) == copyName(job) && b.Folder != working {
 		return site{}, false
 	}
 	for _, folder := range []string{working, b.Folder} {

@@ -3,6 +3,7 @@
 - **Found by.** An independent tester (a model).
 - **Showed.** After a resume in the same folder, a job succeeded with doubled rows or a wrong sum, or failed on its own `mkdir`.
 - **Cause.** Code that ran again found the files as they were at the crash, and nothing compared them with what it had found before.
-- **Fix.** The record [marks what a script builds on](../same-work.md#changes-that-come-twice), and the resume stops before it uses such a file. A finished step that repeats its changes of variables has its own second write dropped.
-- **Test.** `test_script_writes.py`, and the differential test, whose scripts append to files that they never make anew.
-- **Cost.** A round trip to the journal for each file that a step appends to, and an audit hook in every `reprise run`. A script that rewrites a table with new timings stops too.
+- **First fix.** The record marked what a script built on, and a resume stopped before it used such a file. That refused ordinary logs and databases, and missed changes after the last request, in files that stayed open, and in hidden or renamed ones.
+- **Fix.** [Every start begins with the files that the job first found](../baseline.md).
+- **Test.** `test_script_writes.py`, and `test_script_file_agreement.py`, which kills generated scripts anywhere.
+- **Cost.** A copy of the folder in the user's cache. A script's own checkpoints serve only under `--in-place`.

@@ -1,7 +1,9 @@
 """Runs scripts under `reprise run`."""
 
 import json
+import os
 import re
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -48,8 +50,8 @@ class Scripts:
     def run(self, source: str, *arguments: object) -> Run:
         return finished(self.start(self.write(source), *arguments))
 
-    def resume(self, job: int, folder: Path | None = None) -> Run:
-        return finished(self.start("--resume", job, folder=folder))
+    def resume(self, job: int, folder: Path | None = None, *, in_place: bool = False) -> Run:
+        return finished(self.start("--resume", job, *["--in-place"] * in_place, folder=folder))
 
     def to_the_end(self, source: str, *arguments: object) -> list[Run]:
         runs = [self.run(source, *arguments)]
@@ -95,3 +97,10 @@ def angles(client, job: int) -> list[float]:
 def confirmed(job):
     """A script's status, with all that its log tells."""
     return eventually(lambda: not (status := job.status()).unconfirmed and status)
+
+
+def without_mounts(environment: dict[str, str], folder: Path) -> dict[str, str]:
+    """Has bubblewrap fail, as it is missing on macOS."""
+    (tools := folder / "no mounts").mkdir(parents=True)
+    (tools / "bwrap").symlink_to(shutil.which("false"))
+    return environment | {"PATH": f"{tools}{os.pathsep}{environment['PATH']}"}

@@ -20,8 +20,6 @@ from script_idioms import FILES, compose
 from script_runs import finished, logged
 
 SEEDS = range(*map(int, os.environ.get("SCRIPT_SEEDS", "0:4").split(":")))
-# A script builds on these without making them anew, so a resume in a used folder may stop for them.
-SPOILED = re.compile(r"/(run.log|grown.csv|part.csv|out/part . .) is not as an unbroken run")
 
 
 def lines_of(text):
@@ -89,18 +87,14 @@ class Trial:
         host.communicate(timeout=PATIENCE_S)
 
     def run_broken(self):
-        host, used = self.begin(folder := self.place()), set()
+        host = self.begin(folder := self.place())
         job = self.grid.operator.job(int(re.match(r"Job (\d+)", host.stderr.readline())[1]))
         try:
             for _ in range(self.chance.randint(1, 2)):
                 self.kill(host)
-                used.add(folder)
                 folder = self.chance.choice([folder, self.place(files=False)])
                 host = self.start(folder, "--resume", job.id)
-            if SPOILED.search((run := finished(host)).stderr) and folder in used:
-                print(f"{self.folder.name} stops: {SPOILED.search(run.stderr)[0]}")
-                run = finished(self.start(self.place(), "--resume", job.id))
-            got = self.outcome(run)
+            got = self.outcome(run := finished(host))
         finally:
             job.cancel()
         if not run.lines:  # It had ended before the kill.

@@ -182,13 +182,13 @@ def test_a_resume_keeps_what_others_have_added_to_a_file_that_its_steps_update(s
     (scripts.folder / "all.json").write_text("[0, 1, 9]")
     with closing(sqlite3.connect(scripts.folder / "kept.db")) as database, database:
         database.execute("insert into t values (9)")
-    last = scripts.resume(first.job, folder=tmp_path if moves else None)
+    last = scripts.resume(first.job, folder=tmp_path) if moves else scripts.resume(first.job, in_place=True)
     rows = [0, 1, 2] if moves else [0, 1, 9, 2]
     assert last.lines == [f"{rows} ['0', '1', '2'] {rows}"], last.stderr
 
 
 @pytest.mark.parametrize("moves", [False, True])
-def test_a_step_does_not_run_again_for_a_large_file_that_was_replaced_unread(scripts, tmp_path, moves):
+def test_a_step_does_not_run_again_for_a_large_file_that_was_replaced(scripts, tmp_path, moves):
     first = scripts.run("""
         @reprise.step
         def point(n):
@@ -200,7 +200,7 @@ def test_a_step_does_not_run_again_for_a_large_file_that_was_replaced_unread(scr
     """)
     (elsewhere := tmp_path / "elsewhere").mkdir()
     last = scripts.resume(first.job, folder=elsewhere if moves else None)
-    assert last.lines == [*first.lines, "end"] and (scripts.notes / "ran").read_text() == "012345" + "13"
+    assert last.lines == [*first.lines, "end"] and (scripts.notes / "ran").read_text() == "012345"
 
 
 def test_a_resume_tries_a_step_again_whose_exception_was_the_last_thing_before_the_crash(scripts):

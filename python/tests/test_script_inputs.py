@@ -40,7 +40,8 @@ def test_an_input_that_another_program_changes_interrupts_the_job(scripts):
         import subprocess
         pathlib.Path("own").write_text("changed")
         reprise.step(print)("so far")
-        subprocess.run(["cp", "own", {str(scripts.folder / "other")!r}])
+        if not (notes / "edited").exists():
+            subprocess.run(["cp", "own", {str(scripts.folder / "other")!r}]), (notes / "edited").touch()
         print(reprise.step(pathlib.Path("other").read_text)())
     """
     first = scripts.run(source, "--input", "own", "--input", "other")
@@ -87,10 +88,11 @@ def test_a_resume_that_misses_a_file_in_a_copy_does_not_end_the_job(scripts, tmp
     assert scripts.resume(first.job).lines == ["1"]
 
 
-def test_a_resume_that_misses_a_file_where_the_job_began_fails(scripts):
+def test_a_resume_that_misses_a_file_where_the_job_began_fails(scripts, tmp_path):
     scripts.write("client.devices(), crash(), open('mistyped')")
-    first = finished(scripts.start(scripts.folder / "main.py", folder=scripts.notes))
-    assert scripts.resume(first.job, folder=scripts.notes).state == "failed"
+    (working := tmp_path / "working").mkdir()
+    first = finished(scripts.start(scripts.folder / "main.py", folder=working))
+    assert scripts.resume(first.job, folder=working).state == "failed"
 
 
 def test_a_scripts_program_may_move_or_pack_its_inputs(scripts):

@@ -227,7 +227,7 @@ def test_anothers_script_has_locks_and_temporary_files_as_on_a_runner(cli, tmp_p
     assert cli("rerun", job, "--python", tmp_path / "venv" / "bin" / "python").stdout == "7\n"
 
 
-@pytest.mark.parametrize("name", ["format1", "format2"])
+@pytest.mark.parametrize("name", ["format1", "format2", "format3"])
 def test_a_record_of_each_format_still_verifies_and_reruns(cli, name):
     """Never make the files again. The script crashed once, and used a module, an input, a pool, a step, the clock."""
     folder = ROOT / "testdata" / "scripts"

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/history/search"
+	"github.com/reprise-grid/reprise/internal/script"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -104,6 +105,9 @@ func endingCommand(command *cobra.Command, ask func(*client.Client, context.Cont
 		if err != nil {
 			return err
 		} else if cancels {
+			if client.Final(job.State) {
+				script.Forget(job)
+			}
 			return r.showJob(job)
 		}
 		return r.showOutcome(job)

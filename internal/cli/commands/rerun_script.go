@@ -62,7 +62,7 @@ func (o *rerunOptions) scriptOfJob(ctx context.Context, r remote, job *reprisev1
 		return err
 	}
 	r.note("Job %d continues job %d. It borrows that job's outcomes while it asks the same, and then uses a device.", next.Id, job.Id)
-	return r.runScript(ctx, next, bundle, o.python)
+	return r.runScript(ctx, next, bundle, script.Options{Python: o.python})
 }
 
 // isOwnEvidence reports whether a verified job is that of the configuration's user, on the configuration's cluster.

@@ -60,7 +60,7 @@ func installLibrary() (string, error) {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		fmt.Fprintf(hash, "%s %d %s", name, len(files[name]), files[name])
 	}
-	cache, err := cacheFolder()
+	cache, err := CacheFolder()
 	if err != nil {
 		return "", err
 	}
@@ -79,8 +79,8 @@ func installLibrary() (string, error) {
 	return folder, err
 }
 
-// cacheFolder returns one in which no other user can put code.
-func cacheFolder() (string, error) {
+// CacheFolder returns one in which no other user can put code.
+func CacheFolder() (string, error) {
 	if cache, err := os.UserCacheDir(); err == nil {
 		const writable = 2
 		if folder := filepath.Join(cache, "reprise"); os.MkdirAll(folder, 0o700) == nil && syscall.Access(folder, writable) == nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/script"
 	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/workspace"
 )
 
 var errGivenUp = errors.New("its runner gave it up")
@@ -107,15 +107,8 @@ func (r *Runner) take(ctx context.Context, t *turn) error {
 	return err
 }
 
-// remove deletes a folder, whatever modes a script has given to those in it.
 func (r *Runner) remove(folder string) {
-	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			_ = os.Chmod(path, 0o700) // The removal reports what this leaves.
-		}
-		return nil
-	})
-	if err := os.RemoveAll(folder); err != nil {
+	if err := workspace.RemoveAll(folder); err != nil {
 		r.Log.Warn("a script's folder stays", "error", err)
 	}
 }

@@ -73,8 +73,6 @@ class Reach:
         """Says how far its open files are written."""
         self.borrowed: dict[str, Any] = {}
         """Has the libraries' variables that the code names."""
-        self.logs: list[Any] = []
-        """Has the files that are open for appending."""
         self.databases: list[str] = []
         """Has the files of its connections to SQLite."""
         self.words: set[str] = set()
@@ -163,9 +161,7 @@ class Reach:
         if file.closed or not file.writable() or not file.seekable():
             return
         file.flush()
-        if "a" in getattr(file, "mode", "") and isinstance(file.name, str):
-            self.logs.append(file)
-        else:
+        if "a" not in getattr(file, "mode", "") or not isinstance(file.name, str):
             self.positions[self._part] = self.positions.get(self._part), file.tell()
 
     def _database(self, value: Any) -> object:

@@ -1,0 +1,250 @@
+package script
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/process"
+	"github.com/reprise-grid/reprise/internal/script/record"
+	"github.com/reprise-grid/reprise/internal/script/workspace"
+)
+
+var errLinkedFile = errors.New("a recorded file that lies behind a link has changed")
+
+// runAtSite runs the script in a runner's folder, among the user's own files, or from a copy beside those.
+func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end record.End, _ error) {
+	if ctx.Err() != nil {
+		return end, context.Cause(ctx)
+	}
+	if in.options.Hosted.Folder != "" {
+		at, err := in.options.Hosted.unpack(ctx, b)
+		if err != nil {
+			return end, cmp.Or(context.Cause(ctx), err)
+		}
+		return h.run(ctx, in.python, &b.Manifest, at)
+	}
+	working, err := os.Getwd()
+	if err != nil {
+		return end, err
+	}
+	if len(h.record.Environments) == 0 { // Its script has changed nothing yet.
+		Forget(in.job)
+	}
+	at, found := b.siteHere(working, in.job.Id)
+	for _, folder := range []string{working, b.Folder} {
+		if !found && !in.hasBaseline(at) && in.hasBaseline(site{folder, working}) && (folder == working || filepath.Base(folder) != copyName(in.job.Id)) {
+			at = site{folder, working}
+		}
+	}
+	if at != (site{}) {
+		end, err = in.runAmong(ctx, h, b, at, placing{isStale: !found})
+		// A copy can stand in for a script's folder, but not for the working folder.
+		lacking, _ := errors.AsType[*workspace.NoBaseline](err)
+		real, _ := filepath.EvalSymlinks(working) // Then nothing lies there.
+		if !errors.Is(err, errLinkedFile) && (lacking == nil || isWithin(real, lacking.Root)) {
+			return end, err
+		}
+	}
+	return in.runFromCopy(ctx, h, b, filepath.Join(working, copyName(in.job.Id)))
+}
+
+func copyName(job uint64) string { return fmt.Sprint(workspace.OwnPrefix, job) }
+
+func (in *incarnation) runFromCopy(ctx context.Context, h *host, b *Bundle, folder string) (end record.End, err error) {
+	defer func() {
+		if !errors.Is(context.Cause(ctx), errDismissed) { // The next incarnation may be running there.
+			b.clear(folder)
+		}
+	}()
+	at, how := site{folder, folder}, placing{isCopy: true, isNew: !isFolder(folder)}
+	if how.isStale = in.hasBaseline(at); how.isStale {
+		err = os.MkdirAll(folder, 0o777)
+	} else {
+		_, err = b.unpack(ctx, folder, in.options)
+	}
+	if err != nil {
+		return end, err
+	}
+	return in.runAmong(ctx, h, b, at, how)
+}
+
+// placing says how a site was chosen. A stale one lacks a recorded file, which its baseline has.
+type placing struct{ isCopy, isNew, isStale bool }
+
+// runAmong runs the script among files that outlast it.
+func (in *incarnation) runAmong(ctx context.Context, h *host, b *Bundle, at site, how placing) (end record.End, err error) {
+	if err := in.save(ctx, h.record, b, at); err != nil {
+		return end, err
+	}
+	if how.isCopy {
+		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", at.folder)
+	}
+	hosts, scripts := at, at
+	if !in.options.Sandbox && b.Manifest.Format >= 3 {
+		if h.workspace, err = in.openWorkspace(ctx, h.record, b, at, how); err != nil {
+			return end, err
+		}
+		defer h.workspace.Close()
+		hosts, scripts = siteOf(h.workspace.Site()), siteOf(h.workspace.ScriptsSite())
+	}
+	if !how.isCopy && b.Manifest.Format >= 3 {
+		h.inputs = watchInputs(b.Manifest.Files, hosts)
+		maps.DeleteFunc(h.inputs.watched, func(path string, _ *watchedFile) bool { return h.workspace != nil && h.workspace.IsScriptsAlone(path) })
+	}
+	if end, err = h.run(ctx, in.python, &b.Manifest, scripts); err == nil {
+		err = h.blamesSite(at, end.Error)
+	}
+	if err == nil && h.workspace != nil {
+		if err = h.workspace.Publish(ctx); errors.As(err, new(*workspace.Unpublished)) {
+			in.unpublished, err = err, nil
+		}
+	}
+	return end, err
+}
+
+func siteOf(at workspace.Site) site { return site{at.Folder, at.Working} }
+
+// blamesSite keeps a job open whose script may have failed only because its folders are not those of an unbroken run.
+func (h *host) blamesSite(at site, failure string) error {
+	if strings.HasPrefix(failure, "FileExistsError") && h.workspace != nil && h.workspace.IsAsIs() {
+		return &workspace.NoBaseline{Root: at.working}
+	} else if len(h.record.Environments) == 0 || !strings.HasPrefix(failure, "FileNotFoundError") {
+		return nil
+	}
+	moved := at.missesFile(h.record.Environments[0], failure)
+	if h.workspace == nil {
+		return moved
+	}
+	hidden, err := h.workspace.Misses(failure)
+	if hidden != "" {
+		return cmp.Or(err, fmt.Errorf("its script misses a file that came after the job began (%s); the next resume will show it %s", failure, hidden))
+	}
+	return cmp.Or(err, moved)
+}
+
+func storeOf(job *reprisev1.Job) (workspace.Store, error) {
+	cache, err := process.CacheFolder()
+	return workspace.StoreOf(cache, job.Id, job.SubmittedAt.AsTime()), err
+}
+
+// Forget frees what this machine keeps for the resumes of a job that has ended.
+func Forget(job *reprisev1.Job) {
+	if record.ManifestOf(job.Spec) == nil && !job.ArgsOmitted {
+		return
+	} else if store, err := storeOf(job); err == nil {
+		store.Forget()
+	}
+}
+
+func (in *incarnation) hasBaseline(at site) bool {
+	store, err := storeOf(in.job)
+	return err == nil && at.folder != "" && !in.options.InPlace && store.Knows(workspace.Site{Folder: at.folder, Working: at.working})
+}
+
+func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *Bundle, at site, how placing) (*workspace.Workspace, error) {
+	store, err := storeOf(in.job)
+	if err != nil {
+		return nil, err
+	}
+	in.tasks.Go(func() {
+		store.Sweep(func(id uint64, submitted time.Time) bool {
+			job, err := in.api.Job(ctx, id)
+			return err == nil && job.SubmittedAt.AsTime().Equal(submitted) && client.Final(job.State)
+		})
+	})
+	return workspace.Open(store, workspace.Start{
+		Site: workspace.Site{Folder: at.folder, Working: at.working}, InPlace: in.options.InPlace, IsStale: how.isStale,
+		CanMount: process.CanBind, Note: in.options.note,
+		Complete: func(folder string) error { return b.complete(ctx, folder, at.folder, in.options) },
+		Past: func(has func(path string) bool) workspace.Past {
+			past := workspace.Past{TakesAsIs: len(r.Marks) == 0}
+			for _, e := range r.Environments {
+				if !how.isNew && (has(e.Folder) || has(e.Working)) {
+					past.HasRun, past.Found, past.TakesAsIs = true, past.Found+e.Found, past.TakesAsIs && e.Found == ""
+				}
+			}
+			return past
+		},
+	})
+}
+
+// complete writes the recorded files that a private copy of the script's folder lacks, but none through a link.
+func (b *Bundle) complete(ctx context.Context, folder, original string, o Options) error {
+	var lacking []record.File
+	for _, file := range b.Manifest.Files {
+		isLinked := false
+		for name := file.Name; name != "." && filepath.IsLocal(name); name = filepath.Dir(name) {
+			_, notLink := os.Readlink(filepath.Join(folder, name))
+			isLinked = isLinked || notLink == nil
+		}
+		switch {
+		case b.liesIn(folder, file):
+		case !isLinked:
+			lacking = append(lacking, file)
+		case !b.liesIn(original, file):
+			return errLinkedFile
+		}
+	}
+	return b.write(ctx, folder, lacking, o)
+}
+
+// filesSetting is nil if the script's files end with it.
+func (h *host) filesSetting() any {
+	if h.workspace == nil {
+		return nil
+	}
+	return h.workspace.Setting()
+}
+
+// outside returns this process's path for one of the script's.
+func (h *host) outside(path string) string {
+	if h.workspace == nil {
+		return path
+	}
+	return h.workspace.Outside(path)
+}
+
+// fileQuestion is the body of an opFile. Name is the path from the script's folder.
+type fileQuestion struct {
+	Paths          [][]byte
+	Name           string
+	Size, Modified int64
+}
+
+// answerOfFiles serves an opFile.
+func (h *host) answerOfFiles(asked *request) (answer any, err error) {
+	var q fileQuestion
+	if err := json.Unmarshal(asked.Body, &q); err != nil {
+		return nil, err
+	}
+	switch w := h.workspace; {
+	case asked.Name == "stop":
+		return nil, fmt.Errorf("%.1000s", asked.Ask)
+	case asked.Name == "first" && w == nil:
+		files := h.record.Manifest.Files
+		if at := slices.IndexFunc(files, func(f record.File) bool { return f.Name == q.Name && f.Size == q.Size }); at >= 0 && !h.changed {
+			return files[at].SHA256, nil
+		}
+	case w == nil:
+	case asked.Name == "first" && len(q.Paths) == 1:
+		return w.FirstHash(string(q.Paths[0]), q.Size, q.Modified), nil
+	case asked.Name == "skipped":
+		return w.Skipped(), nil
+	case asked.Name == "restored":
+		for _, path := range q.Paths {
+			w.Restored(string(path))
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,233 @@
+package workspace
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// keptBytes of a folder's files are copied, smallest first.
+var keptBytes int64 = 256 << 20
+
+// hashLength is that of a hash in a step's record.
+const hashLength = 20
+
+// baseline is a folder as a job first found it.
+type baseline struct {
+	Root  string
+	Files listing
+	// Shared has the names that are left out, since all starts see those paths themselves.
+	Shared map[string]bool
+	// Kept has the files whose content is in the pack.
+	Kept map[string]copied
+	// Private is the last copy that a start has run in.
+	Private string
+	// Publishing has the names that a start has begun to publish, and that are therefore the job's.
+	Publishing map[string]bool
+	// Missed is the error of a script that lacked a file, and Then has the names that the user's folder had at that time.
+	Missed string
+	Then   map[string]bool
+
+	// store is its folder in the cache.
+	store string
+}
+
+type copied struct {
+	Offset int64
+	Hash   string
+}
+
+func shortHash(text string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(text)))[:hashLength]
+}
+
+func (b *baseline) pack() string { return filepath.Join(b.store, "pack") }
+
+func loadBaseline(store string) (*baseline, error) {
+	file, err := os.Open(filepath.Join(store, "listing"))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	b := newBaseline("", store)
+	return b, gob.NewDecoder(bufio.NewReader(file)).Decode(b)
+}
+
+func newBaseline(root, store string) *baseline {
+	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Publishing: map[string]bool{}, store: store}
+}
+
+// save returns once the listing, and so the baseline, will outlast a power cut.
+func (b *baseline) save() error {
+	draft, err := os.CreateTemp(b.store, "draft")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := cmp.Or(gob.NewEncoder(draft).Encode(b), draft.Sync(), draft.Close()); err != nil {
+		return err
+	} else if err := os.Rename(draft.Name(), filepath.Join(b.store, "listing")); err != nil {
+		return err
+	}
+	syncPath(b.store)
+	return nil
+}
+
+// syncPath does what it can, since not every file system can sync a folder.
+func syncPath(path string) {
+	if file, err := os.Open(path); err == nil {
+		_, _ = file.Sync(), file.Close()
+	}
+}
+
+// add takes files into the baseline, and copies as many as it has room for.
+func (b *baseline) add(files listing) error {
+	if err := os.MkdirAll(b.store, 0o700); err != nil {
+		return err
+	}
+	pack, err := os.OpenFile(b.pack(), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	end, err := pack.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	names, buffered := files.names(), bufio.NewWriterSize(pack, 1<<20)
+	slices.SortStableFunc(names, func(x, y string) int { return cmp.Compare(files[x].Size, files[y].Size) })
+	scratch := make([]byte, 256<<10)
+	for _, name := range names {
+		it := files[name]
+		if it.isFile() && end+it.Size <= keptBytes {
+			source, err := os.OpenFile(filepath.Join(b.Root, name), os.O_RDONLY|unix.O_NONBLOCK, 0)
+			if errors.Is(err, fs.ErrNotExist) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			hash := sha256.New()
+			it.Size, err = io.CopyBuffer(io.MultiWriter(buffered, hash), io.LimitReader(source, it.Size), scratch)
+			if err = cmp.Or(err, source.Close()); err != nil {
+				return err
+			}
+			b.Kept[name], end = copied{end, fmt.Sprintf("%x", hash.Sum(nil))[:hashLength]}, end+it.Size
+		}
+		b.Files[name] = it
+	}
+	return cmp.Or(buffered.Flush(), pack.Sync())
+}
+
+// digest is the same for two copies of a folder.
+func (b *baseline) digest() string {
+	var all []byte
+	for _, name := range b.Files.names() {
+		it := b.Files[name]
+		all = fmt.Appendln(all, name, it.Mode.Type(), it.Size, it.Link, b.Kept[name].Hash)
+	}
+	return shortHash(string(all))
+}
+
+// build makes the baseline again in a new folder. The user's has the files that are listed now.
+// Without a mount, a link into the user's folder is made to lead into the new one. It returns the large files that it lacks.
+func (b *baseline) build(folder string, now listing, isMounted bool) (lost []string, err error) {
+	pack, err := os.Open(b.pack())
+	if err != nil {
+		return nil, err
+	}
+	defer pack.Close()
+	renamed := map[uint64]string{}
+	for name, it := range now {
+		renamed[it.Inode] = name
+	}
+	for _, name := range b.Files.names() {
+		it, to := b.Files[name], filepath.Join(folder, name)
+		kept, isKept := b.Kept[name]
+		switch {
+		case it.Mode.IsDir():
+			err = os.Mkdir(to, 0o700)
+		case !it.isFile() && !isMounted && filepath.IsAbs(it.Link) && isWithin(it.Link, b.Root):
+			err = os.Symlink(folder+it.Link[len(b.Root):], to)
+		case !it.isFile():
+			err = os.Symlink(it.Link, to)
+		case isKept:
+			err = writeCopy(to, io.NewSectionReader(pack, kept.Offset, it.Size), it.Look)
+		case now[name].Look == it.Look:
+			err = linkOrCopy(filepath.Join(b.Root, name), to, it.Look)
+		case now[renamed[it.Inode]].Look == it.Look:
+			err = linkOrCopy(filepath.Join(b.Root, renamed[it.Inode]), to, it.Look)
+		default:
+			lost = append(lost, name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return lost, nil
+}
+
+// setModes gives the folders of a copy their own, which may forbid writing.
+func (b *baseline) setModes(folder string) (err error) {
+	for _, name := range slices.Backward(b.Files.names()) {
+		if it := b.Files[name]; it.Mode.IsDir() {
+			err = cmp.Or(err, os.Chmod(filepath.Join(folder, name), it.Mode.Perm()|0o500))
+		}
+	}
+	return err
+}
+
+// writeCopy makes a new file that is whole, or none.
+func writeCopy(to string, source io.Reader, it Look) error {
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(target, source, it.Size)
+	if err = cmp.Or(err, target.Chmod(it.Mode), target.Close(), os.Chtimes(to, time.Time{}, time.Unix(0, it.Modified))); err != nil {
+		_ = os.Remove(to) // The first failure says more.
+	}
+	return err
+}
+
+func linkOrCopy(from, to string, it Look) error {
+	if os.Link(from, to) == nil {
+		return nil
+	}
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return writeCopy(to, source, it)
+}
+
+// prune leaves in the last private copy only what its script has written.
+func (b *baseline) prune() {
+	if b.Private == "" {
+		return
+	}
+	found, _ := list(b.Private, 0, func(string, version) bool { return false }) // It may be gone.
+	for _, name := range slices.Backward(found.names()) {
+		if it := found[name]; !it.isFile() && b.Files[name].exists() || it.Look == b.Files[name].Look || b.Shared[name] {
+			_ = os.Remove(filepath.Join(b.Private, name)) // A folder stays if it holds something.
+		}
+	}
+	b.removeEmpty()
+}
+
+func (b *baseline) removeEmpty() {
+	if _ = os.Remove(b.Private); filepath.Dir(filepath.Dir(b.Private)) == b.Root { // Each stays if it holds something.
+		_ = os.Remove(filepath.Dir(b.Private))
+	}
+}

@@ -1,0 +1,146 @@
+package workspace
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxListed is as _MAX_LISTED in folders.py.
+const maxListed = 100_000
+
+// OwnPrefix and a job's number name the folder that Reprise keeps for it among the user's files.
+const OwnPrefix = "reprise-job-"
+
+// BytecodeFolder is Python's own.
+const BytecodeFolder = "__pycache__"
+
+var errTooMany = errors.New("it has over 100,000 files")
+
+// unlisted is as _UNLISTED in folders.py.
+var unlisted = regexp.MustCompile(`^__pycache__$|(^|\.)reprise-(job|script)-\d+(-\d+)?$`)
+
+// version tells what a path holds without reading it. It is zero for a missing one.
+type version struct {
+	Look
+	Changed int64
+	Inode   uint64
+}
+
+// Look is what a faithful copy has too.
+type Look struct {
+	Mode           fs.FileMode
+	Size, Modified int64
+	Link           string
+}
+
+func (v version) exists() bool { return v != version{} }
+
+func (v version) isFile() bool { return v.exists() && v.Mode.IsRegular() }
+
+func versionOf(path string) (v version) {
+	var it unix.Stat_t
+	if unix.Lstat(path, &it) != nil {
+		return v
+	}
+	switch permissions := fs.FileMode(it.Mode) & fs.ModePerm; it.Mode & unix.S_IFMT {
+	case unix.S_IFREG:
+		return version{Look{Mode: permissions, Size: it.Size, Modified: it.Mtim.Nano()}, it.Ctim.Nano(), it.Ino}
+	case unix.S_IFDIR:
+		v.Mode = fs.ModeDir | permissions
+	case unix.S_IFLNK:
+		v.Mode, v.Modified = fs.ModeSymlink, it.Mtim.Nano()
+		v.Link, _ = os.Readlink(path) // It has just gone.
+	default:
+		v.Mode = fs.ModeIrregular
+	}
+	return v
+}
+
+func exists(path string) bool { return versionOf(path).exists() }
+
+func isWithin(path, folder string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
+}
+
+// listing has versions by their paths from a folder.
+type listing map[string]version
+
+// names has each folder before what lies in it.
+func (l listing) names() []string { return slices.Sorted(maps.Keys(l)) }
+
+// list describes a folder, without what it is to skip. Beyond a limit that is not 0, it gives up.
+func list(root string, limit int, skip func(name string, it version) bool) (listing, error) {
+	found := listing{}
+	for pending := []string{""}; len(pending) > 0; pending = pending[1:] {
+		entries, err := os.ReadDir(filepath.Join(root, pending[0]))
+		if err != nil && pending[0] == "" {
+			return nil, err
+		}
+		for _, entry := range entries {
+			name := filepath.Join(pending[0], entry.Name())
+			it := versionOf(filepath.Join(root, name))
+			if !it.exists() || skip(name, it) || unlisted.MatchString(entry.Name()) {
+				continue
+			}
+			if found[name] = it; limit > 0 && len(found) > limit {
+				return nil, errTooMany
+			} else if it.Mode.IsDir() {
+				pending = append(pending, name)
+			}
+		}
+	}
+	return found, nil
+}
+
+// isShared reports whether all starts are to see the path itself: a repository, a Python environment, a cluster's or another job's
+// folder, or what cannot be copied.
+func isShared(path string, it version) bool {
+	has := func(name string) bool { return exists(filepath.Join(path, name)) }
+	switch name := filepath.Base(path); {
+	case it.Mode&fs.ModeSymlink != 0 || name == BytecodeFolder:
+		return false
+	case it.Mode.IsDir():
+		return name == ".git" || strings.HasPrefix(name, OwnPrefix) || has("pyvenv.cfg") || has("conda-meta") || has("reprise.toml") ||
+			unix.Access(path, unix.R_OK|unix.X_OK) != nil
+	}
+	return !it.isFile() || unix.Access(path, unix.R_OK) != nil
+}
+
+// isOutput reports whether this command prints to a file, as it does to Slurm's log.
+func isOutput(path string, it version, outputs []unix.Stat_t) bool {
+	return it.isFile() && slices.ContainsFunc(outputs, func(output unix.Stat_t) bool {
+		var found unix.Stat_t
+		return output.Ino == it.Inode && unix.Lstat(path, &found) == nil && found.Dev == output.Dev
+	})
+}
+
+func ownOutputs() []unix.Stat_t {
+	outputs := make([]unix.Stat_t, 2)
+	_, _ = unix.Fstat(unix.Stdout, &outputs[0]), unix.Fstat(unix.Stderr, &outputs[1]) // A closed one is no file.
+	return outputs
+}
+
+func ownName(job uint64) string { return fmt.Sprint(OwnPrefix, job) }
+
+// RemoveAll deletes a folder, whatever modes a script has given to those in it.
+func RemoveAll(folder string) error {
+	if os.RemoveAll(folder) == nil {
+		return nil
+	}
+	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = os.Chmod(path, 0o700) // The removal reports what this leaves.
+		}
+		return nil
+	})
+	return os.RemoveAll(folder)
+}

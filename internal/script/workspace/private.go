@@ -1,0 +1,261 @@
+package workspace
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// setApart makes a private copy of a root's baseline.
+func (w *Workspace) setApart(r *root) error {
+	if r.Private != "" {
+		_ = RemoveAll(r.Private) // It was an earlier start's, whose work this one does again.
+		r.removeEmpty()
+	}
+	w.isMounted = w.start.CanMount()
+	// A neighbour has the same "..". The cache is for a folder that the user cannot write.
+	suffix := fmt.Sprint("-", rand.Uint32())
+	places := []string{filepath.Join(r.Root, ownName(w.store.job), "live"), filepath.Join(r.store, "live")}
+	if !w.isMounted {
+		places = slices.Insert(places, 0, r.Root+"."+ownName(w.store.job))
+	}
+	var err error
+	for _, place := range places {
+		if err = os.MkdirAll(place+suffix, 0o777); err == nil {
+			r.Private, r.isPrivate, r.restored = resolved(place+suffix), true, map[string]bool{}
+			break
+		}
+	}
+	if err = cmp.Or(err, r.save()); err != nil {
+		return err
+	}
+	if err := w.fill(r); err != nil {
+		_ = RemoveAll(r.Private) // The first failure says more.
+		return err
+	}
+	w.start.Note("%s has changed since the job began, so the script runs in a copy of how it was: %s. Its files come back when it ends.", r.Root, r.Private)
+	r.given, err = r.listAt(r.Private)
+	return err
+}
+
+func (w *Workspace) fill(r *root) error {
+	lost, err := r.build(r.Private, r.now, w.isMounted)
+	if err != nil {
+		return err
+	}
+	for name := range r.skipped {
+		from, to := filepath.Join(r.Root, name), filepath.Join(r.Private, name)
+		if w.rootOf(from) != r {
+			err = cmp.Or(err, os.MkdirAll(filepath.Dir(to), 0o777))
+		}
+		switch it := versionOf(from); {
+		case !it.exists() || !exists(filepath.Dir(to)):
+		case !w.isMounted || it.Link != "":
+			err = cmp.Or(err, os.Symlink(cmp.Or(it.Link, from), to))
+		case it.Mode.IsDir():
+			err = cmp.Or(err, os.Mkdir(to, 0o700))
+		default:
+			err = cmp.Or(err, os.WriteFile(to, nil, 0o600))
+		}
+	}
+	if folder := resolved(w.start.Folder); err == nil && w.rootOf(folder) == r {
+		err = w.start.Complete(r.Private + folder[len(r.Root):])
+	}
+	if at := slices.IndexFunc(lost, func(name string) bool { return !exists(filepath.Join(r.Private, name)) }); err == nil && at >= 0 {
+		err = fmt.Errorf("%s has changed since the job began, and was too large to keep", lost[at])
+	}
+	return cmp.Or(err, r.setModes(r.Private))
+}
+
+// Site returns where this process finds the script's files.
+func (w *Workspace) Site() Site {
+	return Site{w.copyOf(w.start.Folder), w.copyOf(w.start.Working)}
+}
+
+func (w *Workspace) copyOf(path string) string {
+	if r := w.rootOf(resolved(path)); r != nil && r.isPrivate {
+		return r.Private + resolved(path)[len(r.Root):]
+	}
+	return path
+}
+
+// ScriptsSite returns where the script does.
+func (w *Workspace) ScriptsSite() Site {
+	if w.isMounted {
+		return w.start.Site
+	}
+	return w.Site()
+}
+
+// Outside returns this process's path for one of the script's.
+func (w *Workspace) Outside(path string) string {
+	if r := w.rootOf(path); w.isMounted && r != nil && r.isPrivate {
+		return r.Private + path[len(r.Root):]
+	}
+	return path
+}
+
+// IsScriptsAlone reports whether one of this process's paths is a file that only the script can change.
+func (w *Workspace) IsScriptsAlone(path string) bool {
+	var it unix.Stat_t
+	return unix.Lstat(path, &it) == nil && it.Nlink == 1 && slices.ContainsFunc(w.roots, func(r *root) bool { return r.isPrivate && isWithin(path, r.Private) })
+}
+
+// original is where a script with mounts finds the user's own folder.
+func (r *root) original() string { return filepath.Join(r.store, "original") }
+
+// Binds returns each path to mount for the script, and where.
+func (w *Workspace) Binds() (binds [][2]string) {
+	var originals [][2]string
+	for _, r := range w.roots {
+		if !r.isPrivate || !w.isMounted {
+			continue
+		}
+		binds = append(binds, [2]string{r.Private, r.Root})
+		for _, name := range slices.Sorted(maps.Keys(r.skipped)) {
+			if path := filepath.Join(r.Root, name); exists(filepath.Join(r.Private, name)) && versionOf(path).Link == "" {
+				binds = append(binds, [2]string{path, path})
+			}
+		}
+		if os.MkdirAll(r.original(), 0o700) == nil {
+			originals = append(originals, [2]string{r.Root, resolved(r.original())})
+		}
+	}
+	return append(binds, originals...)
+}
+
+// Setting is what names.py and effects.py know of the workspace.
+func (w *Workspace) Setting() any {
+	var roots []any
+	for _, r := range w.roots {
+		path, original := r.Root, ""
+		if r.isPrivate && w.isMounted {
+			original = r.original()
+		} else if r.isPrivate {
+			path, original = r.Private, r.Root
+		}
+		roots = append(roots, map[string]any{
+			"path": []byte(path), "original": []byte(original), "names": []byte(w.store.signOf(r.Root) + namesSuffix),
+			"id": shortHash(r.Root), "blind": r.isBlind,
+		})
+	}
+	return map[string]any{"roots": roots, "contents": []byte(w.store.path("contents")), "in_place": w.start.InPlace, "mounted": w.isMounted}
+}
+
+// Skipped returns the script's paths that are no step's effects.
+func (w *Workspace) Skipped() (paths [][]byte) {
+	for _, r := range w.roots {
+		for name := range r.skipped {
+			if path := filepath.Join(r.Root, name); w.rootOf(path) != r {
+				continue
+			} else if r.isPrivate && !w.isMounted {
+				paths = append(paths, []byte(filepath.Join(r.Private, name)))
+			} else {
+				paths = append(paths, []byte(path))
+			}
+		}
+	}
+	return paths
+}
+
+// locate returns the root and the name of one of the script's paths.
+func (w *Workspace) locate(path string) (*root, string) {
+	for _, r := range w.roots {
+		if r.isPrivate && !w.isMounted && isWithin(path, r.Private) {
+			return r, nameIn(r.Private, path)
+		}
+	}
+	if r := w.rootOf(path); r != nil {
+		return r, nameIn(r.Root, path)
+	}
+	return nil, ""
+}
+
+// FirstHash returns that of one of the script's files, if the baseline has it with that size and time.
+func (w *Workspace) FirstHash(path string, size, modified int64) string {
+	if r, name := w.locate(path); r != nil && r.Files[name].Size == size && r.Files[name].Modified == modified {
+		return r.Kept[name].Hash
+	}
+	return ""
+}
+
+// Restored notes that a skipped step has made one of the script's paths as it once saw it become in the user's folder.
+// That may have been another's doing, so it is published only where nothing is.
+func (w *Workspace) Restored(path string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r, name := w.locate(path); r != nil && r.isPrivate {
+		r.given[name], r.restored[name] = versionOf(filepath.Join(r.Private, name)), true
+	}
+}
+
+// IsAsIs reports whether a folder had to be taken as an earlier release left it.
+func (w *Workspace) IsAsIs() bool {
+	return slices.ContainsFunc(w.roots, func(r *root) bool { return r.isAsIs })
+}
+
+// Misses notes that the script has failed for want of a file. The next start gets those that the error names, and those that the
+// user adds until then. It returns one that the user's folder has already, if the script could not see it.
+func (w *Workspace) Misses(failure string) (hidden string, err error) {
+	for _, r := range w.roots {
+		now, unlisted := r.listAt(r.Root)
+		if !r.isKept || w.start.InPlace || unlisted != nil {
+			continue
+		}
+		r.Missed, r.Then = failure, map[string]bool{}
+		for name := range now {
+			r.Then[name] = true
+		}
+		for name, it := range r.supplied(now) {
+			if r.isPrivate && !it.Mode.IsDir() {
+				hidden = filepath.Join(r.Root, name)
+			}
+		}
+		err = cmp.Or(err, r.save())
+	}
+	return hidden, err
+}
+
+// supplied returns the files that a script which has missed one may have, with their folders.
+func (r *root) supplied(now listing) listing {
+	added := listing{}
+	for name, it := range now {
+		if !r.Then[name] || !it.Mode.IsDir() && mentions(r.Missed, filepath.Base(name)) {
+			for ; name != "." && !r.Files[name].exists(); name = filepath.Dir(name) {
+				added[name] = now[name]
+			}
+		}
+	}
+	return added
+}
+
+func mentions(failure, name string) bool {
+	const edges = ` /'"`
+	for _, before := range edges {
+		for _, after := range edges {
+			if strings.Contains(failure+" ", string(before)+name+string(after)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// admit adds to the baseline what the user has supplied.
+func (r *root) admit() error {
+	if r.Missed == "" {
+		return nil
+	}
+	if err := r.add(r.supplied(r.now)); err != nil {
+		return err
+	}
+	r.Missed, r.Then = "", nil
+	return r.save()
+}

@@ -1,0 +1,308 @@
+package workspace
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Unpublished is the error of a script that has ended, but some of whose files could not take their names.
+type Unpublished struct {
+	Names  []string
+	Folder string
+}
+
+func (e *Unpublished) Error() string {
+	return fmt.Sprintf("somebody else may have changed %s, so the job's own version is in %s; merge the two", someOf(e.Names), e.Folder)
+}
+
+func someOf(names []string) string {
+	const most = 10
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+// sidecar matches what SQLite keeps beside a database. A stale one would be played into the database that replaces its own.
+var sidecar = regexp.MustCompile(`-(journal|wal|shm)$`)
+
+func mainOf(name string) string { return sidecar.ReplaceAllString(name, "") }
+
+// Publish gives the user's folders what the script has changed. After an *Unpublished, it has done all that it can.
+func (w *Workspace) Publish(ctx context.Context) (err error) {
+	w.leave()
+	for _, r := range w.roots {
+		if !r.isPrivate {
+			continue
+		}
+		own := filepath.Join(r.Root, ownName(w.store.job))
+		suffix := r.Private[strings.LastIndexByte(r.Private, '-'):]
+		p := &publishing{root: r, claims: w.store.claimsIn(r.Root), replaced: own + "/replaced" + suffix, unpublished: own + "/unpublished" + suffix}
+		failure := p.plan(w.isMounted)
+		if failure == nil {
+			failure = p.carryOut(ctx)
+		}
+		if len(p.setAside) > 0 {
+			w.start.Note("What the folder had as %s is now in %s.", someOf(p.setAside), p.replaced)
+		}
+		if failure != nil {
+			return fmt.Errorf("its files cannot be brought back to %s: %w", r.Root, failure)
+		} else if len(p.withheld) > 0 {
+			err = errors.Join(err, &Unpublished{p.withheld, p.unpublished})
+		}
+		_ = RemoveAll(r.Private) // All that counts has another name.
+		r.removeEmpty()
+		_ = os.Remove(own) // It stays if anything was set aside.
+	}
+	return err
+}
+
+// publishing compares a private copy, which is ours, with the user's folder.
+type publishing struct {
+	*root
+	claims
+	final, theirs listing
+	// due has the names to give the script's version, or to clear. withheld has those whose user's version stays.
+	due, withheld []string
+	// replaced and unpublished are the folders for the versions that lose their names. setAside names what is in the first.
+	replaced, unpublished string
+	setAside              []string
+}
+
+func (p *publishing) plan(isMounted bool) (err error) {
+	var unlisted error
+	p.final, err = p.listAt(p.Private)
+	if p.theirs, unlisted = p.listAt(p.Root); cmp.Or(err, unlisted) != nil {
+		return cmp.Or(err, unlisted)
+	}
+	for name, then := range p.now {
+		if !isMounted && then.isFile() && !p.others[name] && then.Look != p.Files[name].Look && then.Look != p.theirs[name].Look {
+			return fmt.Errorf("%s has changed there both before and during this resume, so a program of the job's may have changed it twice", name)
+		}
+	}
+	names := slices.Concat(p.final.names(), p.theirs.names())
+	slices.Sort(names)
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !p.differs(name) })
+	contested := map[string]bool{}
+	for _, name := range names {
+		if p.isContested(name) && !p.begins(name) {
+			contested[mainOf(name)] = true
+		}
+	}
+	for _, name := range names {
+		isContested := contested[mainOf(name)]
+		for folder := filepath.Dir(name); folder != "."; folder = filepath.Dir(folder) {
+			isContested = isContested || contested[folder] && !p.theirs[folder].Mode.IsDir()
+		}
+		if !isContested {
+			p.due, p.Publishing[name] = append(p.due, name), true
+		} else if p.final[name].exists() && p.final[name].Look != p.Files[name].Look && !p.final[name].Mode.IsDir() {
+			p.withheld = append(p.withheld, name)
+		}
+	}
+	return p.save()
+}
+
+// isTouched reports whether the script has changed a name in this start, or has made and removed it in any.
+func (p *publishing) isTouched(name string) bool {
+	if it := p.final[name]; it.exists() || p.given[name].exists() {
+		return it != p.given[name]
+	}
+	for ; name != "." && !p.final[name].exists(); name = filepath.Dir(name) {
+		if p.ours[name] || p.Publishing[name] || p.given[name].exists() {
+			return true
+		}
+	}
+	return false
+}
+
+// differs reports whether the user's folder lacks what the script has done to a name.
+func (p *publishing) differs(name string) bool {
+	ours, theirs := p.final[name], p.theirs[name]
+	switch {
+	case ours.Mode == fs.ModeIrregular || theirs.Mode == fs.ModeIrregular:
+		return false
+	case !theirs.exists():
+		return p.isTouched(name) || p.restored[name]
+	case !p.isTouched(name) && (name == mainOf(name) || ours.exists() || !p.isTouched(mainOf(name))):
+		return false
+	case ours.isFile() && theirs.isFile():
+		return ours.Mode != theirs.Mode || ours.Size != theirs.Size || !p.begins(name)
+	}
+	return ours.Mode != theirs.Mode || ours.Link != theirs.Link
+}
+
+func (p *publishing) isContested(name string) bool {
+	theirs := p.theirs[name]
+	return theirs.exists() && !theirs.Mode.IsDir() && theirs.Look != p.Files[name].Look && !p.Publishing[name] && p.mayBeOthers(name, theirs)
+}
+
+// begins reports whether the script's file begins with all that the user's has.
+func (p *publishing) begins(name string) bool {
+	ours, theirs := p.final[name], versionOf(filepath.Join(p.Root, name))
+	if !ours.isFile() || !theirs.isFile() || theirs.Size > ours.Size {
+		return false
+	} else if ours.Inode == theirs.Inode && ours.Look == theirs.Look {
+		return true
+	}
+	a, err := hashOf(filepath.Join(p.Private, name), theirs.Size)
+	b, unread := hashOf(filepath.Join(p.Root, name), theirs.Size)
+	return cmp.Or(err, unread) == nil && bytes.Equal(a, b)
+}
+
+func hashOf(path string, size int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.CopyN(hash, file, size)
+	return hash.Sum(nil), err
+}
+
+// carryOut clears names before it gives any, so that no database meets another's sidecar.
+func (p *publishing) carryOut(ctx context.Context) error {
+	var (
+		steps   []func() error
+		changed = map[string]bool{}
+	)
+	for _, name := range p.withheld {
+		steps = append(steps, func() error { return p.place(name, filepath.Join(p.unpublished, name)) })
+		changed[filepath.Dir(filepath.Join(p.unpublished, name))] = true
+	}
+	for _, name := range slices.Backward(p.due) {
+		if !p.final[name].exists() {
+			steps = append(steps, func() error { return p.clear(name) })
+		}
+	}
+	for _, name := range p.due {
+		if changed[filepath.Dir(filepath.Join(p.Root, name))] = true; p.final[name].exists() {
+			steps = append(steps, func() error { return p.give(name) })
+		}
+	}
+	for _, name := range slices.Backward(p.due) {
+		if it := p.final[name]; it.Mode.IsDir() {
+			steps = append(steps, func() error { return os.Chmod(filepath.Join(p.Root, name), it.Mode.Perm()) })
+		}
+	}
+	for _, step := range steps {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err := step(); err != nil {
+			return err
+		}
+	}
+	for folder := range changed {
+		syncPath(folder)
+	}
+	return nil
+}
+
+func (p *publishing) clear(name string) error {
+	if p.theirs[name].Mode.IsDir() {
+		_ = unix.Rmdir(filepath.Join(p.Root, name)) // It stays if it holds another's file.
+		return nil
+	}
+	return p.moveAside(name)
+}
+
+func (p *publishing) moveAside(name string) error {
+	from, to := filepath.Join(p.Root, name), filepath.Join(p.replaced, name)
+	for exists(to) {
+		to += "~"
+	}
+	if !exists(from) {
+		return nil
+	}
+	err := os.MkdirAll(filepath.Dir(to), 0o777)
+	if err == nil {
+		err = os.Rename(from, to)
+	}
+	if errors.Is(err, unix.EXDEV) { // It lies on another file system, so only a link to it can go there.
+		beside := from + "." + filepath.Base(p.replaced)
+		if err = os.Rename(from, beside); err == nil {
+			err = os.Symlink(beside, to)
+		}
+	}
+	if err == nil {
+		p.setAside = append(p.setAside, name)
+	}
+	return err
+}
+
+func (p *publishing) give(name string) error {
+	to := filepath.Join(p.Root, name)
+	switch theirs := versionOf(to); {
+	case theirs.Mode.IsDir() && p.final[name].Mode.IsDir():
+		return nil
+	case p.begins(name) && p.extend(name, theirs) == nil:
+		return nil
+	}
+	return p.place(name, to)
+}
+
+// extend keeps the file that others may have open.
+func (p *publishing) extend(name string, theirs version) error {
+	source, err := os.Open(filepath.Join(p.Private, name))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(filepath.Join(p.Root, name), os.O_WRONLY|os.O_APPEND|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	ours := p.final[name]
+	if _, err = io.Copy(target, io.NewSectionReader(source, theirs.Size, ours.Size-theirs.Size)); err == nil && ours.Mode != theirs.Mode {
+		err = target.Chmod(ours.Mode)
+	}
+	return cmp.Or(err, target.Sync(), target.Close())
+}
+
+// place gives the script's version a name, once it lies whole and synced beside that, and what had the name is aside.
+func (p *publishing) place(name, to string) (err error) {
+	from, it := filepath.Join(p.Private, name), p.final[name]
+	if err := os.MkdirAll(filepath.Dir(to), 0o777); err != nil {
+		return err
+	}
+	draft := filepath.Join(filepath.Dir(to), "."+filepath.Base(filepath.Dir(p.replaced))+"-0")
+	_ = os.Remove(draft) // A start that was killed may have left it.
+	defer os.Remove(draft)
+	switch {
+	case it.Mode.IsDir():
+		err = os.Mkdir(draft, 0o700)
+	case it.isFile():
+		if err = linkOrCopy(from, draft, it.Look); err == nil {
+			syncPath(draft)
+		}
+	case isWithin(it.Link, p.Private):
+		err = os.Symlink(p.Root+it.Link[len(p.Private):], draft)
+	default:
+		err = os.Symlink(it.Link, draft)
+	}
+	if err == nil && exists(to) {
+		err = p.moveAside(name)
+	}
+	if err != nil {
+		return err
+	} else if it.isFile() { // Unlike a rename, a link never takes the place of a file that another program has just made.
+		if err = os.Link(draft, to); err == nil || errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return os.Rename(draft, to)
+}

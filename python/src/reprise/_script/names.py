@@ -1,0 +1,180 @@
+"""Notes which paths the script's own Python names for a change. internal/script/workspace has the other half.
+
+Whether a file has changed is never decided here. In the user's folder a change may be somebody else's, and these
+names only say whose content may go into the record, and which of two versions keeps its name.
+"""
+
+import base64
+import builtins
+import errno
+import io
+import os
+import shutil
+import sys
+import weakref
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from . import contents, host
+from .hooks import wrap
+from .inputs import EVENTS, changed_by, command_of
+from .versions import looking, unwatched
+
+CHANGES, MENTIONS = "+", "?"
+"""Python changes a path itself, or gives it to a program."""
+_MAX_NAMES = 200_000
+
+
+def decoded(text: str | None) -> str:
+    return os.fsdecode(base64.b64decode(text or ""))
+
+
+def encoded(*paths: str) -> list[str]:
+    return [base64.b64encode(os.fsencode(each)).decode() for each in paths]
+
+
+def is_within(path: str, folder: str) -> bool:
+    return (path + "/").startswith(folder.rstrip("/") + "/")
+
+
+@dataclass
+class Root:
+    """A folder whose files outlast the script. If it is a private copy, the user's own is the ``original``."""
+
+    path: str
+    original: str
+    id: str
+    log: str
+    """Has the names of all the job's processes and starts."""
+    names: set[str] = field(default_factory=set)
+    read: int = 0
+
+    def note(self, how: str, path: str) -> None:
+        if (name := how + path[len(self.path) :].lstrip("/")) not in self.names and len(self.names) < _MAX_NAMES:
+            self.names.add(name)
+            with suppress(OSError), unwatched(), Path(self.log).open("ab", 0) as log:
+                log.write(os.fsencode(name) + b"\0")
+
+    def how_named(self, path: str) -> str:
+        with suppress(OSError), unwatched(), Path(self.log).open("rb") as log:
+            self.read = log.seek(self.read) + (text := log.read()).rfind(b"\0") + 1
+            self.names.update(map(os.fsdecode, text.split(b"\0")[:-1]))
+        name = path[len(self.path) :].lstrip("/")
+        return next((how for how in (CHANGES, MENTIONS) if how + name in self.names), "")
+
+
+SETTING = host.SETTING.get("workspace") or {}
+"""It is empty if the script's files end with it."""
+ROOTS = [
+    Root(decoded(each["path"]), decoded(each["original"]), each["id"], decoded(each["names"]))
+    for each in SETTING.get("roots", ())
+]
+_EXPOSED = [each for each in ROOTS if each.original and not SETTING["mounted"]]
+
+appended: set[str] = set()
+rewritten: set[str] = set()
+"""Has the paths opened in any other way since the last look at the folders."""
+absolute: set[str] = set()
+"""Has those that were named in full, and so follow the script's folder sooner than the working one."""
+before_programs: list[Callable[[], None]] = []
+_writers: set[Any] = set()
+
+
+def root_of(path: str) -> Root | None:
+    return next((each for each in reversed(ROOTS) if is_within(path, each.path)), None)
+
+
+def stop(why: str) -> None:
+    """Interrupts the job, and never returns."""
+    host.tell("file", name="stop", ask=why.encode(errors="replace").decode(), body={})
+
+
+def _note(event: str, args: tuple[Any, ...]) -> None:
+    changed = changed_by(event, args)
+    for given in changed or command_of(event, args):
+        folder, name = os.path.split(given.rstrip("/"))
+        path = os.path.realpath(given) if event == "open" else os.path.join(os.path.realpath(folder), name)  # noqa: PTH118
+        if event == "os.mkdir" and os.path.lexists(path):
+            continue
+        if given.startswith("/") and any(is_within(given, home) for home in contents.homes):
+            absolute.add(path)
+        if changed:
+            (appended if event == "open" and args[2] & os.O_APPEND else rewritten).add(path)
+        if root := root_of(path):
+            root.note(CHANGES if changed else MENTIONS, path)
+
+
+def _bar(event: str, args: tuple[Any, ...]) -> None:
+    """Without a mount, a whole path leads past the copy."""
+    changed = changed_by(event, args)
+    read = [os.fsdecode(args[0])] if event == "open" and isinstance(args[0], str | bytes | os.PathLike) else []
+    for path in map(os.path.realpath, changed or read or command_of(event, args)):
+        for root in (each for each in _EXPOSED if is_within(path, each.original) and not root_of(path)):
+            copy = os.path.realpath(root.path + path[len(root.original) :])
+            if copy != path and "__pycache__" not in path and (changed or _look(path) != _look(copy)):
+                advice = "use a relative path, or resume with --in-place"
+                stop(
+                    f"the script names {path} in full, and this machine cannot show that as the job found it; {advice}"
+                )
+
+
+def _look(path: str) -> object:
+    with suppress(OSError):
+        return (it := Path(path).stat()).st_mode, Path(path).is_dir() or (it.st_size, it.st_mtime_ns)
+    return None
+
+
+def _audit(event: str, args: tuple[Any, ...]) -> None:
+    if event not in EVENTS or looking.is_on:
+        return
+    with suppress(OSError, ValueError), unwatched():  # The call itself says what is wrong with it.
+        if _EXPOSED:
+            _bar(event, args)
+        _note(event, args)
+        for call in before_programs if command_of(event, args) else ():
+            call()
+
+
+def _open(open_file: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
+    file = open_file(*args, **keywords)
+    if not looking.is_on and file.writable():
+        _writers.add(weakref.ref(file, _writers.discard))
+    return file
+
+
+def flush() -> None:
+    """What a step leaves in a buffer would pass for the work of later code."""
+    streams: list[Any] = [sys.stdout, sys.stderr]
+    for file in [*(each() for each in _writers.copy()), *streams]:
+        with suppress(AttributeError, OSError, ValueError, RuntimeError):  # It is closed, or its own next write fails.
+            file.flush()
+
+
+def _rename(rename: Callable[..., Any], src: Any, dst: Any, **keywords: Any) -> None:
+    """A mount parts the copy from the rest of its file system, across which the first start could rename."""
+    try:
+        rename(src, dst, **keywords)
+    except OSError as error:
+        paths = [os.path.realpath(os.fsdecode(each)) for each in (src, dst)]
+        devices = {Path(each).parent.stat().st_dev for each in paths} if error.errno == errno.EXDEV else set()
+        if len(devices) != 1 or keywords or Path(paths[1]).is_dir():
+            raise
+        if Path(paths[0]).is_dir():
+            shutil.copytree(paths[0], paths[1], symlinks=True)
+            shutil.rmtree(paths[0])
+        else:
+            shutil.copy2(paths[0], draft := f"{os.fsdecode(dst)}.reprise-job-{os.getpid()}")
+            rename(draft, dst)
+            Path(os.fsdecode(src)).unlink()
+
+
+def install() -> None:
+    sys.addaudithook(_audit)
+    wrap(io, "open", _open)
+    builtins.open = io.open
+    os.register_at_fork(before=flush)  # A step in the child would otherwise write the buffers a second time.
+    for name in ("rename", "replace") if SETTING.get("mounted") else ():
+        wrap(os, name, _rename)

@@ -31,7 +31,7 @@ func (w *world) check() {
 	w.checkTelemetry(past)
 	w.checkCatalog(past)
 	w.checkSteering(past)
-	w.checkSwitch(past)
+	w.checkSwitch()
 	if w.studies() {
 		w.checkStudy(past)
 	}

@@ -1,10 +1,6 @@
 package sim
 
 import (
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
@@ -77,34 +73,34 @@ func (w *world) finalized() bool {
 }
 
 // checkSwitch wants each input to meet the rules under which it was acknowledged, and the topology and one act to come with the switch.
-func (w *world) checkSwitch(p *past) {
+func (w *world) checkSwitch() {
 	if !upgrades(w.seed) {
 		return
 	}
-	inputs := p.inputs[model.ControlLane]
-	at := slices.IndexFunc(inputs, func(in placed) bool {
-		seal, _ := in.Seal()
-		return in.Kind == model.KindSeal && seal.Semantics == model.Semantics
-	})
-	if at < 0 {
-		w.violated(Progress, "the topology names semantics %d, and no seal does", model.Semantics)
-		return
-	}
-	acts := 0
-	for i, in := range inputs {
-		var (
-			control  journalpb.Control
-			topology journalpb.Topology
-		)
-		switch seal, _ := in.Seal(); {
-		case in.Kind == model.KindSeal && i > at && seal.Semantics != model.Semantics:
-			w.violated(Replay, "epoch %d went back to semantics %d", seal.Epoch, seal.Semantics)
-		case in.Kind == model.KindTopology && proto.Unmarshal(in.Body, &topology) == nil && (topology.Semantics == model.Semantics) != (i > at):
-			w.violated(Saved, "topology %d names semantics %d, on the wrong side of the switch", topology.Version, topology.Semantics)
-		case in.Kind == model.KindControl && i < at && in.in == inputs[at].in-1:
-			w.violated(Saved, "an input of epoch %d was acknowledged under the old rules, and met the new ones", in.in)
-		case in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetChangeTopology() == finalizeRequest:
-			acts++
+	switched, open, acts := false, 0, 0
+	for _, entry := range w.journal.entries[model.ControlLane] {
+		before, announced := switched, false
+		for in := range model.Inputs(entry) {
+			switch in.Kind {
+			case model.KindSeal:
+				seal, _ := in.Seal()
+				if switched && seal.Semantics != model.Semantics || !switched && seal.Semantics == model.Semantics && open > 0 {
+					w.violated(Saved, "the inputs of epoch %d were acknowledged under other rules than they met", seal.Epoch)
+				}
+				switched, open = seal.Semantics == model.Semantics, 0
+			case model.KindTopology:
+				if announced = must[journalpb.Topology](in.Body).Semantics == model.Semantics; announced != switched {
+					w.violated(Saved, "a topology names other rules than the seal before it")
+				}
+			case model.KindControl:
+				if open++; must[journalpb.Control](in.Body).GetChangeTopology() == finalizeRequest {
+					acts++
+				}
+			default:
+			}
+		}
+		if switched && !before && (!announced || acts != 1) {
+			w.violated(Saved, "the switch was committed without its topology or its act")
 		}
 	}
 	if acts != 1 {

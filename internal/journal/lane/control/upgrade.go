@@ -25,7 +25,7 @@ func (c *Leader) finalize(from actor.Addr, m *meshpb.SetTopology) {
 		c.finalizing.from = from // The sender asks again when an answer is slow.
 		return
 	}
-	if m.Topology.Version != c.topology.Version+1 || m.Topology.Semantics != model.Semantics || !c.writer.Admitting() {
+	if m.Topology.Version != c.topology.Version+1 || m.Topology.Semantics != model.Semantics || !c.writer.Admitting() || c.seal.Epoch == 0 {
 		c.writer.AnswerOnCommit(from, c.topology)
 		return
 	}

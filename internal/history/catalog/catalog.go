@@ -77,6 +77,9 @@ func (c *Catalog) Run(ctx context.Context) {
 	var reported string
 	for rest := time.Duration(0); ctx.Err() == nil; rest = retryAfter {
 		err := c.follow(ctx)
+		if errors.Is(err, errForeign) && c.Copies != nil {
+			c.Copies.distrusted = true
+		}
 		if errors.Is(err, runs.ErrDamaged) {
 			err = errors.Join(fmt.Errorf("it is being built again: %w", err), Delete(c.fs))
 		} else if errors.Is(err, errCopyDue) {
@@ -107,13 +110,19 @@ func (c *Catalog) follow(ctx context.Context) error {
 	}
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
+	oldest := s.oldestJobs()
 	c.mu.Lock()
 	c.store, c.seal, c.savedAt, c.abandon, c.deriving = s, model.Seal{}, time.Now(), abandon, true
 	c.saved = s.opened.Epoch
 	c.mu.Unlock()
 
-	err = c.derive(ctx, c.resume(ctx, s.opened), max(s.opened.Epoch, c.live.Since()))
 	var mender sync.WaitGroup
+	mender.Go(func() {
+		if c.isForeign(ctx, oldest) {
+			abandon(errForeign)
+		}
+	})
+	err = c.derive(ctx, c.resume(ctx, s.opened), max(s.opened.Epoch, c.live.Since()))
 	mended := make(chan func(*store))
 	if err == nil && !s.mending.saved {
 		mender.Go(func() { c.mend(ctx, s.Table, mended) })

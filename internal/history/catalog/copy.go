@@ -29,11 +29,13 @@ type Copies struct {
 
 	nextLook time.Time
 	rest     time.Duration
+	// distrusted says that the catalog held another cluster's jobs, as its copies then may.
+	distrusted bool
 }
 
 // due reports whether a catalog that needs an epoch should look for a copy first.
 func (c *Copies) due(needed model.Epoch) bool {
-	return c != nil && time.Now().After(c.nextLook) && c.Released() >= max(needed, 1)
+	return c != nil && !c.distrusted && time.Now().After(c.nextLook) && c.Released() >= max(needed, 1)
 }
 
 // overdue is due after a look that has failed. It costs nothing otherwise.

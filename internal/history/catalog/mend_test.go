@@ -83,9 +83,8 @@ func (s *shaky) Head(ctx context.Context) (history.Head, error) {
 	return head, err
 }
 
-// Times is right only for the last epoch.
-func (s *shaky) Times(context.Context, model.Epoch, model.Epoch) ([]model.Time, error) {
-	return []model.Time{s.Grid.Time()}, nil
+func (s *shaky) Times(_ context.Context, epoch, _ model.Epoch) ([]model.Time, error) {
+	return timeOf(s.Journal, epoch)
 }
 
 func TestErasedResultsAreMendedBeforeTheCatalogIsCopied(t *testing.T) {

@@ -18,7 +18,7 @@ from, and *early trials* are the measurements behind it.
 | [gate](gate.md) | One gate at the lane's leader for every output, and what one worker can still cause |
 | [lane-parts](lane-parts.md) | The lane as packages with one duty each, and the circles of imports |
 | [agreed-checkpoints](agreed-checkpoints.md) | What a checkpoint's digest covers, and who checks it |
-| [one-protocol](one-protocol.md) | Why an upgrade takes a full stop |
+| [one-protocol](one-protocol.md) | Upgrades that roll from the last release, and one switch that ends them |
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
 | [zones](zones.md) | One chooser keeps each zone to a minority; problems by cause |
 | [shedding-overload](shedding-overload.md) | Rations for parts with a backlog, partly saved requests, and postponed bookings |

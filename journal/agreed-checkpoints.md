@@ -24,7 +24,7 @@ The leader takes a checkpoint only under a digest that the lane has journaled. T
 
 - Reading one cell from a checkpoint reads the shard's whole checkpoint the first time. A node remembers its last 1,024 verdicts for each lane.
 - A spoiled checkpoint is found only when it is used. Once the archiver finds one, the lane has other workers store them. With no archive, or before any log is old enough to go, the worker carries on, and a copy that starts must go back past all that it spoiled.
-- Checkpoints from before semantics 4 have no digest, and load unchecked.
+- Checkpoints from before semantics 4 have no digest, and load unchecked. The switch of an upgrade takes a lasting checkpoint, so only the first start and replays of older epochs load them.
 
 ## The rules in force
 

@@ -21,7 +21,6 @@ program the same files, clocks and messages, and demand different things of it. 
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
 | A missed revocation | [Running a cluster](../docs/operations.md#let-people-in) | `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` |
 | A lone node with sealed keys | [Credentials](credentials.md#what-it-costs-and-what-is-left) | `TestALoneNodeWithSealedKeysGivesItsStatus` |
-| A worker that an upgrade leaves down | [The roll](roll.md#what-is-left) | `TestAWorkerThatStaysDownAfterAnUpgradeIsMissed` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
 | A counter and a checkpoint, under `--in-place` | [Scripts](../docs/scripts.md#resuming) | None. Without the flag both are right: `test_a_resume_gives_what_an_unbroken_run_would` |

@@ -1,19 +1,75 @@
-# One protocol, and one live semantics
+# Upgrades that roll, and one switch
 
 ## The problem
 
-Three releases spoke `reprise-mesh/1`, so that an upgrade could roll. Each change between nodes needed a flag, and eleven of the predicates in `core/rules` were such flags, which no machine asked.
-[The gate](gate.md) would have needed both hot paths in one binary, with the old one's faults. Serving under old rules also kept their bugs alive, such as [a booking that grew](bugs/a-moved-booking-grew.md).
+Three releases spoke `reprise-mesh/1`, so that an upgrade could roll. Each change between nodes needed a flag of its own, and eleven predicates in `core/rules` were such flags.
+[The gate](gate.md) would have needed both hot paths in one binary. So the fourth and fifth releases took [a full stop](#the-full-stop), after which the cluster switched by itself.
+
+That cost little on one machine, where clients waited 0.7 to 1.8 s, and much elsewhere. With five windows open, devices idled for 11 to 13 s, a 20 s command ended as `outcome_unknown`, its script failed, and a job
+with `--on-fault abort` was terminated. A real site must also stop 400 machines and six providers at one moment, and its only way back was a copy of every folder.
+
+Three things kept an upgrade from rolling: links wanted exactly one protocol, the first new leader switched the semantics, and gateways compiled under the newest rules.
 
 ## Options
 
 | Option | Outcome |
 |---|---|
-| Keep rolling, with both protocols | Not built. A lane with one old worker could not promise that two workers vouch for each output. |
-| A command that converts stopped folders | Not built. The unverified tail needs workers and a grid, so it would be a second cluster. |
-| **A full stop, after which the cluster switches by itself** | Chosen. On one machine, clients waited 0.7 to 1.8 s across the stop, in six runs from three releases. |
+| Keep the full stop | Kept only for releases before the last |
+| A flag for each change, agreed by each pair of nodes | The first three releases did this. Each pair of flags is a case to test, and no moment says that going back has ended. |
+| Switch as soon as the last node is new | Not built. It leaves no time to try a release, and restarting the last node would be what cannot be undone. |
+| **One journaled switch, which an operator asks for** | Chosen. Before it, there is one behaviour: the last release's. A prototype that only held the version back rolled nine nodes forward and back. |
 
 ## The design
+
+- **One question.** Whatever writes or sends something new asks `rules.InForce(topology)`, and a client asks `WhoAmI`. Readers take both forms, since a peer may hear of the switch first.
+- **A stale answer is safe.** The first seal of the new rules, the topology that names them and the operator's act are one entry. So no node hears of new rules before they are committed, and a leader that dies leaves all or nothing. The command then repeats its request.
+- **Inputs meet the rules under which they were acknowledged,** by the same closing seal as after a full stop. The control lane admits nothing between the request and the next seal, and data lanes do not pause.
+- **The switch takes a lasting checkpoint,** which the manual used to ask for.
+- **Only operators.** Maintainers restart nodes, but this cannot be taken back.
+
+### Nodes that are down
+
+A node that is down holds the switch back, whatever it last said, because a node stops in order to go back. So does a worker that is configured or has joined, and was never heard. Runners that joined by token come and go, so one counts only if it was last heard with the old release.
+Of 400 machines, some are always away, and to remove one ends its name and its certificate. `--ignore-down` goes ahead without them. It never passes a node that is up and old.
+
+No survey can rule out a node that goes back just after it has answered. So safety does not rest on the survey. Such a node is in the same case as one that goes back later:
+
+| Old node after the switch | What happens |
+|---|---|
+| A journal node with a replica, or whose disk has the topology | It stops at the seal, the marker or the file, names the version, and leaves its log as it is. |
+| A worker | It stops at the first marker or checkpoint of a copy. Until it has one, it does nothing but witness. |
+| A journal node with no replica | It meets nothing to stop at, and its gateway would serve. The others drop its messages, but for its status and what leads it to a stop. It saves the topology, and stops at its next start. |
+| A runner | Gateways refuse its polls, with a reason that it logs. It gets no script. |
+
+`reprise cluster` names each of them that is up. The released executable cannot be changed, and the only message that ends an idle node of it says that the node was removed, and may erase its keys. So the last two stay running.
+If most replicas of a lane go back at that moment, the lane waits until they are upgraded again.
+
+### Recovery and restore
+
+Both keep the version of the latest topology that they find. They used to switch at once, which would have ended the way back unasked, perhaps while old nodes took part in the recovery.
+A switch that any surviving node knows of stands, even if its seal is lost, since something may have been stored under it. If none knows, the cluster warns again, and the operator finalizes again.
+
+## Measured
+
+MEASURED
+
+## Wrong guesses
+
+- A gateway first worked out the rules as a leader does, and took a topology from before the last release to mean the newest. But an empty node of a cluster that was founded long ago knows only the founding topology, and would have compiled ahead of the switch. Now only a leader and a recovery, which have the journal, draw that conclusion.
+- The first fence dropped an old journal node's requests for markers too. One that led a data lane would have kept the lead, and never met the marker that stops it. Both of these were found by reading.
+- The simulator's first check of the switch failed 6 of about 40 seeds. It looked at the closing epoch, whose inputs rightly meet the old rules, and its check of topologies saw none. It now reads the committed entries.
+
+## For the next release
+
+1. Raise `previous` in `core/rules/inforce.go`, and the two protocols in `platform/pki/protocols.go`. Agents of 794c98bf are then refused, and told to upgrade.
+2. Delete what serves only nodes of 794c98bf. The protocols have the same frames, so no second encoding exists. Branches for mixed clusters are in files named `previous_*.go`. `api/access/previous.go` is the fence, which stays.
+3. Add the release to `test/e2e/release_test.go`. The rolling tests take the last one.
+
+## The full stop
+
+It remains for the first four releases. A command that converts stopped folders was not built: the unverified tail needs workers and a grid, so it would be a second cluster.
+
+### Its design
 
 - **Inputs meet the rules under which they were acknowledged.** A control input takes effect at the next seal, so the leader seals the open epoch under the old rules before it switches.
   No lane admits an input until it has switched. So old rules meet only what an old release saved.
@@ -22,16 +78,16 @@ Three releases spoke `reprise-mesh/1`, so that an upgrade could roll. Each chang
 - **The stop ends every agent.** Semantics 3 let an agent without leases confirm the switch while it ran, and else took from its successor all windows of the next 15 minutes, or of all time. After a full stop, that
   would be every upgrade. So a switch to semantics 4 takes such an agent to have stopped, and the operator must see to that.
 
-## What failed
+### What failed
 
 At first the successor still waited the usual 4 s for an open window. A Python booking of the first release asks for its rest half a second later, was refused, and lost it.
 The tests with Starlark jobs had passed; one that made the booking with that release's own library found it.
 
-## What stays
+### What stays
 
 `SparesLeaders` gives the first topology of an old configuration. `AnswersForReplies` says what an old tail's verification promises. `ArchivesByCell` picks the layout for history of semantics 1.
 
-## Second reading
+### Second reading
 
 Four clusters from the third release's `init` were upgraded by the manual, with a counter under load and an open window. In three, a command was under way, and journal nodes were killed two or three times as they took the lead or switched.
 Every acknowledged message was counted once, the window came back, and all jobs replayed. The command ended as `outcome_unknown`.

@@ -14,4 +14,6 @@ A restore begins a new roll, and a recovery keeps it. Runners that joined by tok
 
 ## What is left
 
-An upgraded or restored cluster knows only the nodes that have run since. It warns of the joined workers and the agents that its journal names, and cannot miss other workers.
+An upgraded or restored cluster knows only the nodes that have run since. It warns of the agents that its journal names, and of the workers that have joined or that its configuration names.
+That a configured worker was never heard is true whether it is dead or was never meant to run, so the warning needs no way to tell the two apart. It is no problem, since a drill does without them, but it holds back an [upgrade's switch](one-protocol.md).
+`TestAWorkerThatStaysDownAfterAnUpgradeIsMissed` shows it. A worker that `add-worker` issued, and that no journal node remembers, is still not missed.

@@ -17,5 +17,5 @@ From semantics 3 (`ShowsMovedWindows`), such a job gets the window's times with 
 To give them only with failures was tried, and missed a fault that comes between commands. To give up the rest would have failed the commands that wait.
 `test_a_booking_that_moves_after_an_upgrade_does_not_grow` shows it.
 
-**A third case.** Semantics 2 tells such a job nothing, so under it the booking still grew after a fault. No cluster [serves under old rules](../one-protocol.md) any longer.
+**A third case.** Semantics 2 tells such a job nothing, so under it the booking still grew after a fault. No cluster [serves under those rules](../one-protocol.md) any longer.
 `test_a_booking_that_has_moved_does_not_grow_after_a_fault` shows it.

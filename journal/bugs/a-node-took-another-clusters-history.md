@@ -17,4 +17,8 @@ after the mount was put right and the node restarted. A node that had its index 
 
 **Cost.** One more small read for each receipt that is not cached. An import holds 512 bytes for each segment in memory until it ends, and begins again after a restart or an outage.
 
-**Limit.** A catalog that an earlier release has derived from another cluster's history is not recognised. Delete `history/` while that node is stopped.
+**Catalogs from before the fix.** One that went on with its own cluster's history ends at a seal of that, and so passed the check at a start. Each start now also holds the times of up to 16 of its oldest jobs, if they
+are from before semantics 4, against the seals of their epochs. If one differs, the catalog is built again, and not from a copy in the archive, which may be of the same catalog.
+To rebuild every old catalog once was rejected: submissions wait for a catalog, a long history takes hours, and one behind the horizon cannot be derived. `TestACatalogThatBeganWithAnotherClustersJobsIsBuiltAgain` plants such a job; no real catalog of the second release was tried.
+
+**Limit.** It is not recognised once those epochs have expired, or if it took only faults from the other cluster.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
@@ -58,7 +60,11 @@ func (f *finalizer) Receive(from actor.Addr, msg any) {
 			return
 		}
 		if next, _, _ := upgrade.Finalize(m.Topology, new(reprisev1.GetClusterResponse), nil, nil); next != nil {
-			f.env.Send(from, &meshpb.SetTopology{Topology: next, Author: &reprisev1.Author{User: "operator"}, Request: finalizeRequest})
+			// Another change comes just before, so that the open epoch has an input.
+			author, other := &reprisev1.Author{User: "operator"}, proto.CloneOf(m.Topology)
+			other.Version, next.Version = next.Version, next.Version+1
+			f.env.Send(from, &meshpb.SetTopology{Topology: other, Author: author, Request: "nothing"})
+			f.env.Send(from, &meshpb.SetTopology{Topology: next, Author: author, Request: finalizeRequest})
 		}
 	}
 }

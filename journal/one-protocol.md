@@ -48,16 +48,30 @@ If most replicas of a lane go back at that moment, the lane waits until they are
 
 Both keep the version of the latest topology that they find. They used to switch at once, which would have ended the way back unasked, perhaps while old nodes took part in the recovery.
 A switch that any surviving node knows of stands, even if its seal is lost, since something may have been stored under it. If none knows, the cluster warns again, and the operator finalizes again.
+A restore into a folder that this release has made is a new cluster, and switches: that folder's founding topology names the new rules, and a node may act on it before it has heard another.
 
 ## Measured
 
-MEASURED
+`TestAnUpgradeRollsForwardAndBackUnderLoad` runs the real 794c98bf beside this release: three journal nodes, three workers and a runner, with about 100 messages and 15 jobs a second, a job that holds a window, and a script on the runner. The agents stay old.
+It demands no fault, every message and line of output once, and a replay of every epoch. It only logs the waits, which a busy machine would stretch. Cells give the longest time from a message to its reply, in ms, on four cores of a loaded machine:
+
+| Phase | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Before the upgrade | 10 | 15 | 13 | 14 |
+| Forward, one node at a time | 27 | 69 | 62 | 42 |
+| Back, with the control leader and a worker killed | 37 | 84 | 117 | 39 |
+| Forward, with a data lane's leader and the runner killed | 54 | 257 | 115 | 147 |
+| The switch | 29 | 27 | 20 | 27 |
+
+[The ported outside case](experiments/ported-upgrade-case.patch) has five journal nodes, four workers, and five open windows, two with 20 s commands. In one run, three rolls and the switch took 44 s, the longest wait was 232 ms, and there was no fault.
+300 simulated seeds that were finalized amid faults broke no promise. All their nodes are of this release, so they show the switch, and not a mixed cluster.
 
 ## Wrong guesses
 
 - A gateway first worked out the rules as a leader does, and took a topology from before the last release to mean the newest. But an empty node of a cluster that was founded long ago knows only the founding topology, and would have compiled ahead of the switch. Now only a leader and a recovery, which have the journal, draw that conclusion.
 - The first fence dropped an old journal node's requests for markers too. One that led a data lane would have kept the lead, and never met the marker that stops it. Both of these were found by reading.
-- The simulator's first check of the switch failed 6 of about 40 seeds. It looked at the closing epoch, whose inputs rightly meet the old rules, and its check of topologies saw none. It now reads the committed entries.
+- A restore first kept the version of the topology that it starts from, which is the configuration's, and names the founding's rules. So it switched a cluster that was founded long ago, unasked. A golden test that went on passing, when it should not have, showed that.
+- The simulator's first check of the switch failed 6 of about 40 seeds. It looked at the closing epoch, whose inputs rightly meet the old rules, and its check of topologies saw none. It now reads the committed entries. Twelve seeds then passed without the closing seal, as the open epoch was empty. With an input put there, all twelve fail without it.
 
 ## For the next release
 

@@ -59,6 +59,7 @@ func TestAStoppedClustersFolder(t *testing.T) {
 		}
 		t.Run("evidence", c.wantEvidence)
 		t.Run("restore", func(t *testing.T) { c.wantRestored(t) })
+		t.Run("switch", func(t *testing.T) { c.wantSwitchKept(t, cluster.Semantics) })
 	})
 }
 
@@ -90,12 +91,32 @@ func (c *stoppedCluster) wantEvidence(t *testing.T) {
 	}
 }
 
+// restoring gives the options for a cluster of one node, whose configuration names those founding rules.
+func (c *stoppedCluster) restoring(t *testing.T, founding rules.Set) restore.Options {
+	node := model.NodeOf(model.Journal, 1)
+	return restore.Options{
+		From: filepath.Join(c.dir, archiveFolder), Archive: t.TempDir(), Node: node, Dir: t.TempDir(),
+		Topology: lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(node)}}, 2, 1, founding),
+	}
+}
+
+// wantSwitchKept restores with the configuration of a cluster that was founded long before the archive was written.
+func (c *stoppedCluster) wantSwitchKept(t *testing.T, archived uint32) {
+	options := c.restoring(t, rules.Set{})
+	_, err := restore.Node(t.Context(), options)
+	must(t, err)
+	folder, err := disk.OpenDir(options.Dir)
+	must(t, err)
+	defer folder.Close()
+	if topology, err := server.LoadTopology(folder); topology.GetSemantics() != rules.Served(archived).Version() {
+		t.Errorf("the restore of an archive of semantics %d puts %d in force: %v", archived, topology.GetSemantics(), err)
+	}
+}
+
 func (c *stoppedCluster) wantRestored(t *testing.T) {
-	node, dir := model.NodeOf(model.Journal, 1), t.TempDir()
-	end, err := restore.Node(t.Context(), restore.Options{
-		From: filepath.Join(c.dir, archiveFolder), Archive: t.TempDir(), Node: node, Dir: dir,
-		Topology: lane.FirstTopology([]*journalpb.JournalNode{{Id: uint32(node)}}, 2, 1, rules.Latest()),
-	})
+	options := c.restoring(t, rules.Latest())
+	node, dir := options.Node, options.Dir
+	end, err := restore.Node(t.Context(), options)
 	must(t, err)
 	folder, err := disk.OpenDir(dir)
 	must(t, err)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/catalog"
@@ -65,6 +66,8 @@ func (s *source) lane(id model.LaneID) lanePlan {
 // plan has a lineage go on from the archive's end, with the nodes and lanes of a topology. The plan has its overhangs already.
 func (s *source) plan(ctx context.Context, plan *historypb.RecoveryPlan, wanted *journalpb.Topology) error {
 	next, previous := successor(wanted), s.Topology
+	// A configuration names the semantics of the founding, and so misses every switch.
+	next.Semantics = rules.Served(max(wanted.Semantics, previous.Semantics)).Version()
 	next.Version, next.Claims = max(next.Version, previous.Version+1), later(previous, wanted).Claims
 	sealed := uint64(s.End) + 1
 	if len(plan.Overhangs) > 0 {

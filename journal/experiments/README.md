@@ -46,6 +46,8 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [ported-schedule-case.patch](ported-schedule-case.patch) applies to the outside case of a schedule after a long stop. It waits for logical time to jump by itself. Both had [a second reading](../loosened-checks.md).
 
+[ported-helper-cases.patch](ported-helper-cases.patch) applies to five outside cases that need helpers under `reprise run`. Their maps now [ask for them](../bugs/a-helper-read-other-files-in-compiled-code.md).
+
 [ported-untrusted-node-case.patch](ported-untrusted-node-case.patch) applies to the outside case of a node with an old authority. Its set-up left a worker down, which `cluster wait` now misses.
 
 [ported-upgrade-case.patch](ported-upgrade-case.patch) applies to the outside case of an upgrade, which followed the manual's full stop. It now rolls forward, back and forward, and finalizes. It also fails on any fault, wrong answer or wait of a second. The agent stays on the old release.

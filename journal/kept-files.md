@@ -23,6 +23,8 @@ A rerun lists its own folder in the same way, and compares the files that the jo
 - Credentials are told by name, and by `PRIVATE KEY-----` in the first 4 KiB. That is a guess, so such a file is named, and `save` overrules it. To leave out all hidden files would break Zarr's stores.
 - An explicit save stands, since the script chose that moment or that value.
 
+Each file waits for its own upload and entry. On three cores of a crowded machine, 10,000 tiny files took 171 s at four at a time, and 88 s at 32, in one run each. That time is not held to `--time`.
+
 Two things went wrong in the first version. A refused file [interrupted the script](bugs/a-refused-save-interrupted-its-script.md), over 30 times in a row.
 And each kept file counted as progress, so a script that always crashes and writes something new would never have failed. Files are kept at its last allowed crash, and count for nothing.
 

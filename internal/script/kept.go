@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -21,6 +22,9 @@ import (
 
 // keptStrand has the places of those saves.
 const keptStrand = record.MainStrand + "/save:kept"
+
+// smallAtOnce files are saved side by side, since each waits for several round trips.
+const smallAtOnce = 32
 
 // holdFolder takes the working folder of an isolated script, which lies in its sandbox's memory for as long as it is open.
 // The first is passed before any of the script's own code runs.
@@ -66,9 +70,17 @@ func (h *host) keepFiles(ctx context.Context, given []record.File, working strin
 		k.noteSave(e)
 	}
 	keeping, ctx := errgroup.WithContext(ctx)
-	keeping.SetLimit(filesAtOnce)
+	turns := semaphore.NewWeighted(smallAtOnce)
 	for i, file := range k.files {
+		weight := int64(1)
+		if file.Size() > smallBytes {
+			weight = smallAtOnce / filesAtOnce
+		}
+		if err := turns.Acquire(ctx, weight); err != nil {
+			return nil, cmp.Or(keeping.Wait(), err)
+		}
 		keeping.Go(func() error {
+			defer turns.Release(weight)
 			why, err := k.keep(ctx, file, i)
 			if k.mu.Lock(); why != "" {
 				k.leave(file.name, why)

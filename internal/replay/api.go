@@ -45,6 +45,8 @@ type JobOptions struct {
 	// Through is the last epoch. 0 means the job's end or, while it runs, the
 	// latest epoch whose hash is saved.
 	Through model.Epoch
+	// Late also compares the rejections that a job has logged since its end. The report's epochs and hash still stop at that end, so they never change.
+	Late bool
 	// Progress, if set, is called as epochs are verified, one call at a time.
 	Progress func(verified, total uint64)
 	// Block, if set, gets each block that matched. Calls for different parts may
@@ -88,6 +90,9 @@ type Report struct {
 	DirectBytes uint64
 	// Divergence is the earliest difference, or nil. Job 0 is the grid.
 	Divergence *reprisev1.Divergence
+
+	// late counts the last epochs, which are left out of the hash, while a job's replay runs.
+	late model.Epoch
 }
 
 // Test names one of the two containment tests.

@@ -57,6 +57,11 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 		}
 		parts[i].onMatch = options.Block
 	}
+	end := report.Through
+	if options.Late && job.EndEpoch != 0 {
+		report.Through = lastBlock(ctx, src, parts, end)
+		report.late = report.Through - end
+	}
 	if options.Watch != nil {
 		for _, p := range parts {
 			p.attach(options.Watch(p.cell))
@@ -64,7 +69,7 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 	}
 	progress := func(verified uint64) {
 		if options.Progress != nil {
-			options.Progress(verified, uint64(report.Through-report.From))
+			options.Progress(min(verified, uint64(end-report.From)), uint64(end-report.From))
 		}
 	}
 	var err error
@@ -81,7 +86,29 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 	if err != nil {
 		return nil, err
 	}
+	report.Through, report.EpochsVerified, report.late = end, min(report.EpochsVerified, uint64(end-report.From)), 0
 	return report, nil
+}
+
+// lastBlock returns the latest epoch in which an ended job has logged anything, or else its end.
+// What follows that end may have expired or been lost, which must not keep the job itself from being replayed.
+func lastBlock(ctx context.Context, src JobSource, parts []*partReplay, end model.Epoch) model.Epoch {
+	head, err := src.Head(ctx)
+	if err != nil || head.Horizon > end || head.Chained <= end {
+		return end
+	}
+	last := end
+	for _, p := range parts {
+		if err := src.CellDigests(ctx, p.cell, end+1, head.Chained, func(digests []model.CellDigest) error {
+			if len(digests) > 0 {
+				last = max(last, digests[len(digests)-1].Epoch)
+			}
+			return nil
+		}); err != nil {
+			return end
+		}
+	}
+	return last
 }
 
 // replayTogether takes parts through all the epochs of a report side by side, and fills it in.
@@ -149,7 +176,7 @@ func replayParts(ctx context.Context, src JobSource, parts []*partReplay, from m
 	}
 	slices.SortFunc(digests, model.CompareDigests)
 	for _, d := range digests {
-		if d.Epoch <= through {
+		if d.Epoch <= min(through, report.Through-report.late) {
 			report.Hash = model.JobHash(report.Hash, d)
 		}
 	}

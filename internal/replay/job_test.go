@@ -112,6 +112,30 @@ func TestLongJobReplaysInChunks(t *testing.T) {
 	}
 }
 
+func TestAJobsReplayComparesTheRejectionsAfterItsEnd(t *testing.T) {
+	j := journaltest.New(12, 1)
+	id, err := j.Submit("ada", "def main(args):\n  return 1\n", new(reprisev1.JobSpec))
+	must(t, err)
+	j.Run(20)
+	cell := model.CellOf(id, 0, 1)
+	before, err := replay.Job(t.Context(), j, j.Jobs[id], replay.JobOptions{Late: true})
+	must(t, err)
+	j.Offer(model.Input{Kind: model.KindClient, Cell: cell, Source: 1, Body: new(model.Item).Append(nil)})
+	j.Run(20)
+	if after, err := replay.Job(t.Context(), j, j.Jobs[id], replay.JobOptions{Late: true}); err != nil || after.Divergence != nil ||
+		after.Hash != before.Hash || after.EpochsVerified != before.EpochsVerified || after.Through != before.Through {
+		t.Fatalf("the report was %+v, and is now %+v: %v", before, after, err)
+	}
+	late := savedDigests(j, func(d model.CellDigest) bool { return d.Cell == cell && d.Epoch > before.Through })
+	if len(late) != 1 {
+		t.Fatalf("the job has %d blocks after its end", len(late))
+	}
+	j.Lanes[cell.Lane()].Digests[late[0].Epoch][0] = model.CellDigest{Epoch: late[0].Epoch, Cell: cell}
+	if report, err := replay.Job(t.Context(), j, j.Jobs[id], replay.JobOptions{Late: true}); err != nil || report.Divergence.GetEpoch() != uint64(late[0].Epoch) {
+		t.Errorf("a changed rejection gives %+v: %v", report, err)
+	}
+}
+
 func TestJobReplayCanFail(t *testing.T) {
 	j := eventful(t, 13)
 	epoch, cell := alterMessage(t, j)

@@ -58,7 +58,7 @@ func replayApart(ctx context.Context, src JobSource, parts []*partReplay, cuts [
 		}
 	}
 	// The job's chain goes by epoch, so the digests that have matched are read once more.
-	chain := Report{From: report.From, Through: report.From + model.Epoch(alone[first].EpochsVerified)}
+	chain := Report{From: report.From, Through: min(report.From+model.Epoch(alone[first].EpochsVerified), report.Through-report.late)}
 	err := replayTogether(ctx, src, parts, &chain, func(uint64) { progress(sum / uint64(len(parts))) })
 	report.Hash, report.EpochsVerified, report.Divergence = chain.Hash, chain.EpochsVerified, alone[first].Divergence
 	report.Stretches, report.LogicalTime = alone[0].Stretches, alone[0].LogicalTime

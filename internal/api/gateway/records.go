@@ -107,7 +107,7 @@ func (g *Gateway) ReplayJob(ctx context.Context, r *connect.Request[reprisev1.Re
 	var progress atomic.Pointer[reprisev1.ReplayJobResponse]
 	progress.Store(&reprisev1.ReplayJobResponse{})
 	return runReplay(ctx, g, g.records.replays, stream, progress.Load, func(ctx context.Context) (*reprisev1.ReplayJobResponse, error) {
-		report, err := replay.Job(ctx, g.historyOf(job), job, replay.JobOptions{Threads: g.records.threads, Progress: func(verified, total uint64) {
+		report, err := replay.Job(ctx, g.historyOf(job), job, replay.JobOptions{Late: true, Threads: g.records.threads, Progress: func(verified, total uint64) {
 			progress.Store(&reprisev1.ReplayJobResponse{EpochsVerified: verified, EpochsTotal: total})
 		}})
 		if err != nil {

@@ -1194,6 +1194,8 @@ type Job struct {
 	Devices []*DeviceUse `protobuf:"bytes,121,rep,name=devices,proto3" json:"devices,omitempty"`
 	// That list leaves something out: entries after the first 64, or settings of over 64 KiB.
 	DevicesOmitted bool `protobuf:"varint,122,opt,name=devices_omitted,json=devicesOmitted,proto3" json:"devices_omitted,omitempty"`
+	// It may be the heir of earlier faults than it lists, whose scopes name only its sources. Gateways set this.
+	FaultsOmitted bool `protobuf:"varint,124,opt,name=faults_omitted,json=faultsOmitted,proto3" json:"faults_omitted,omitempty"`
 	// Once it has a revision: a hash of the tags and sharing that it was submitted with, by which a retry is recognised.
 	AskedHash uint64 `protobuf:"fixed64,123,opt,name=asked_hash,json=askedHash,proto3" json:"asked_hash,omitempty"`
 	// A hash of the latest change to an array or schedule that covered its members. Since semantics 5.
@@ -1468,6 +1470,13 @@ func (x *Job) GetDevices() []*DeviceUse {
 func (x *Job) GetDevicesOmitted() bool {
 	if x != nil {
 		return x.DevicesOmitted
+	}
+	return false
+}
+
+func (x *Job) GetFaultsOmitted() bool {
+	if x != nil {
+		return x.FaultsOmitted
 	}
 	return false
 }
@@ -2568,7 +2577,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xe2\v\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\x89\f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -2606,7 +2615,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x05queue\x18_ \x01(\v2\x16.reprise.v1.QueuePlaceR\x05queue\x12\x1a\n" +
 	"\brevision\x18x \x01(\x04R\brevision\x12/\n" +
 	"\adevices\x18y \x03(\v2\x15.reprise.v1.DeviceUseR\adevices\x12'\n" +
-	"\x0fdevices_omitted\x18z \x01(\bR\x0edevicesOmitted\x12\x1d\n" +
+	"\x0fdevices_omitted\x18z \x01(\bR\x0edevicesOmitted\x12%\n" +
+	"\x0efaults_omitted\x18| \x01(\bR\rfaultsOmitted\x12\x1d\n" +
 	"\n" +
 	"asked_hash\x18{ \x01(\x06R\taskedHash\x12\x1e\n" +
 	"\n" +

@@ -223,6 +223,7 @@ func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb
 	if err == nil {
 		g.memberships.Add(asker, membership{answer.Projects, asked})
 		g.markExpired(answer.Jobs, answer.HorizonEpoch)
+		markOmittedFaults(answer.Jobs)
 	}
 	return answer, err
 }

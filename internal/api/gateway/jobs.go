@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -31,7 +32,18 @@ func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *
 	query.Viewer, query.Projects = access.CallerOf(ctx).Viewer(), present.Projects
 	answer, err := g.catalogFor(ctx, query, present.Epoch)
 	g.markExpired(answer.GetJobs(), present.HorizonEpoch)
+	markOmittedFaults(answer.GetJobs())
 	return answer, err
+}
+
+// markOmittedFaults replaces each job that may lack some of its faults with a copy that says so.
+func markOmittedFaults(jobs []*reprisev1.Job) {
+	for i, job := range jobs {
+		if grid.OmitsFaults(job) {
+			jobs[i] = proto.CloneOf(job)
+			jobs[i].FaultsOmitted = true
+		}
+	}
 }
 
 // catalogFor asks for the query's own viewer.

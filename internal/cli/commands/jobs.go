@@ -223,7 +223,9 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("took", took(job))
 	devices, _ := search.Show(job, "device", nil) // That is a field.
 	t.detail("devices", devices)
-	t.detail("faults", job.Faults)
+	if t.detail("faults", job.Faults); job.FaultsOmitted {
+		t.detail("", "and perhaps earlier ones, of the jobs whose results it took")
+	}
 	t.detail("untrusted", untrusted(job))
 	t.detail("reason", format.Name(job.Reason))
 	t.detail("error", strings.TrimSpace(job.Error))

@@ -112,6 +112,8 @@ class Status:
     devices: tuple[str, ...] = ()
     """Those from which it has had results. With ``devices_omitted``, some devices or settings were not listed."""
     devices_omitted: bool = False
+    faults_omitted: bool = False
+    """It may have inherited earlier faults than those in ``faults``."""
     shared_with: tuple[str, ...] = ()
     readable_by: tuple[str, ...] = ()
     revision: int = 0
@@ -181,6 +183,7 @@ class Status:
             project=job.get("spec", {}).get("project"),
             devices=tuple(dict.fromkeys(use["device"] for use in job.get("devices", ()))),
             devices_omitted=job.get("devicesOmitted", False),
+            faults_omitted=job.get("faultsOmitted", False),
             shared_with=tuple(job.get("spec", {}).get("sharedWith", ())),
             readable_by=tuple(job.get("spec", {}).get("readableBy", ())),
             revision=int(job.get("revision", 0)),

@@ -69,6 +69,7 @@ from, and *early trials* are the measurements behind it.
 | [portable-maths](portable-maths.md) | Floats with the same bits on every processor |
 | [memory-limits](memory-limits.md) | Counting a cell's memory so that a restore changes nothing |
 | [pricing-messages](pricing-messages.md) | Pricing a message before it is decoded |
+| [failed-calls](failed-calls.md) | Undoing a call that would end a shared service |
 | [spilling](spilling.md) | Keeping every job alive when the workers run out of memory |
 | [busy-neighbours](busy-neighbours.md) | Sharing the cores, and reading a job while another holds up the hash |
 | [hostile-jobs](hostile-jobs.md) | Keeping one job from stopping a worker or delaying its neighbours |

@@ -18,7 +18,7 @@ program the same files, clocks and messages, and demand different things of it. 
 | Spares that are down | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAfterAPowerCutDeadSparesMustBeNamed` |
 | Clocks that are ahead at a start | [Clocks](clocks.md#what-remains) | `TestAClusterThatStartsBelievesOnlyALikelyStop` |
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
-| Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestNoWindowRunsLateAfterEveryVirtualMachineWasPaused` |
+| Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOnlyMostOfSeveralClocksPutTheTimeInDoubt` |
 | A missed revocation | [Running a cluster](../docs/operations.md#let-people-in) | `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` |
 | A lone node with sealed keys | [Credentials](credentials.md#what-it-costs-and-what-is-left) | `TestALoneNodeWithSealedKeysGivesItsStatus` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
@@ -118,8 +118,8 @@ Going by the earlier clock runs windows late in the first, and going by the late
 
 ## Paused virtual machines
 
-Until some clock is set, a pause that every machine has missed leaves all clocks and messages as if there had been none, so devices run, and run late. Once the clocks are set, all is as when they step ahead in error, through which jobs must go on.
-A bound on the step's size would only choose which wrong clocks idle the devices.
+Until some clock is set, a pause that every machine has missed leaves all clocks and messages as if there had been none, so devices run, and run late. Once most clocks are set, devices wait.
+A cluster on one machine has one clock, so there the setting looks like one wrong clock, which must do no harm. Its windows run late until logical time jumps.
 
 ## A missed revocation
 

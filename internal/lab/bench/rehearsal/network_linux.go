@@ -70,9 +70,6 @@ func Run(ctx context.Context, links Links, commands []*exec.Cmd) error {
 }
 
 func run(ctx context.Context, command *exec.Cmd) error {
-	// The command inherits this thread's priority. A real network does not wait for busy machines.
-	const niceness = 10
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness) // It fails only if the thread is nicer already.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := command.Start(); err != nil {
 		return err

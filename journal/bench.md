@@ -95,4 +95,5 @@ Each row is one run of 20 s with `--outside-faults`, and passed all six checks. 
 - If the sites were as many as the live workers, the generator replayed the whole grid alone. Now one site fewer does.
 - The checks waited two minutes for the last epoch to be verified. They now wait as long as that backlog shrinks.
 
+The last row passed in a rehearsal with two sites too, in about the same times. Its replay takes four times that of half the scale, for 2.3 times the windows, which was not traced; in 5 s of it, the grid's single thread was under a fifth busy.
 What grows with messages was only read: the sample has a fixed budget, a replay bounds what it reads ahead, and the other queries are one or two for each job. Queries whose blocks have left the cache were not timed at this scale.

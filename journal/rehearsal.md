@@ -40,5 +40,6 @@ A packet queues at its sender's link, travels half the round trip and some jitte
 | `corvane --scale 0.1` on 8, with 2 ms and 1 ms of jitter | The floor of a plain route was 6.5 ms with the nodes stopped. Beside the load it was 20, and the route 22, as the cores were full. |
 
 So a rehearsal's times mean something only while cores are spare. Its machines share one kernel, so they count as one for stolen time, and each node takes the whole memory for its own.
-The machines run at a lower priority than their network, which was added after that last run. It needs root: inside a user namespace, setting up a machine's network was not permitted.
+Running the machines at a lower priority than their network decided nothing: a plain route's median was 56 and 36 ms with that, and 82 and 56 without, but followed the host's stolen time as well. It was dropped, as they would yield to any other work.
+A rehearsal needs root: inside a user namespace, setting up a machine's network was not permitted.
 **None of this has yet run on separate machines.**

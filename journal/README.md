@@ -186,6 +186,7 @@ from, and *early trials* are the measurements behind it.
 | [separate-machines](separate-machines.md) | The route on real links, at ten times the load and on 400 nodes |
 | [stage-times](stage-times.md) | Histograms of each stage of a route in every node, and stolen processor time |
 | [floor](floor.md) | What a route would take on the same machines if Reprise took no time, derived step by step |
+| [rehearsal](rehearsal.md) | One command on each of many machines, why foundings failed there, and slow links on one machine |
 | [where-routes-wait](where-routes-wait.md) | A trace of every stage: the leader's writes, collections that coincide, and what limits the route now |
 
 ## Checking

@@ -112,6 +112,7 @@ from, and *early trials* are the measurements behind it.
 | [history-index](history-index.md) | Finding one job's inputs in a lane |
 | [telemetry-cache](telemetry-cache.md) | Telemetry as a cache, and whether compression pays |
 | [archive](archive.md) | Receipts, compression, where a restore ends, and what follows an accepted loss |
+| [stalled-lanes](stalled-lanes.md) | Archiving and restoring the other lanes while one holds the hashes back |
 | [archive-store](archive-store.md) | One interface over a folder, S3 and memory, and noticing lost segments |
 | [lineage-generator](lineage-generator.md) | Seeded recoveries and restores, and what they found |
 | [one-job](one-job.md) | Replaying and searching one job at a cost that follows its own work |

@@ -39,6 +39,18 @@ They count only as far as they give the saved hashes, and their crossings balanc
 
 A restore that is not beside a stall takes the old path. One path for all would lose a few epochs less, and would put every restore through the new code.
 
+## Results
+
+Six journal nodes as processes, on four busy cores, with a folder as archive. Two of a lane's three replicas were killed, later all nodes, and the cluster was restored. Each row is one run, of a client that sends to the healthy lane.
+
+| The stalled lane | Stall | Acknowledged messages lost | Restored and serving after |
+|---|---|---|---|
+| Empty, before this change | 60 s | 592 of 742, the last 64 s | Not measured |
+| Empty | 60 s | 30 of 1,255, the last 1.7 s | 5.7 s |
+| With half of a ring that sleeps 2 ms a hop | 195 s | 15 of 1,872, the last 2.1 s | 23 s |
+
+In the last run the ring went on, and all 19,358 epochs replayed.
+
 ## What is still lost
 
 If a stalled lane took an input in its last seconds that no running replica holds, the hashes and stamps after it rest on something that is gone. Lane 0 is cut there, and so every lane is. That needs all its replicas down at once, or only lagging ones left.

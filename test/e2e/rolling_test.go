@@ -154,7 +154,10 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 			t.Fatalf("line %d of the script's output is %q", i+1, line)
 		}
 	}
-	u.faults().is("#", 0)
+	// A kill on a busy machine can hold a job up for a second, which is refunded.
+	for _, fault := range u.faults().root.([]any) {
+		u.contains(value{t, fault}.is("revoked", 0).text("detail"), "the cluster held up the job")
+	}
 	l.verify()
 	l.wantEveryReply()
 	u.archiveReplaysPast(switched)

@@ -78,7 +78,7 @@ A fifth run shared those cores with three other clusters and a build. Its waits 
 ## For the next release
 
 1. Raise `previous` in `core/rules/inforce.go`, and the two protocols in `platform/pki/protocols.go`. Agents of 794c98bf are then refused, and told to upgrade.
-2. Delete what serves only nodes of 794c98bf. The protocols have the same frames, so no second encoding exists. Branches for mixed clusters belong in files named `previous_*.go`. `api/access/previous.go` is the fence, which stays.
+2. Delete what serves only nodes of 794c98bf. The protocols have the same frames, so no second encoding exists. Branches for mixed clusters are in files named `previous*.go`. Of those, only `api/access/previous.go` stays, as it is the fence.
 3. Add the release to `test/e2e/release_test.go`. The rolling tests take the last one.
 
 ## The full stop

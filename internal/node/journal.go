@@ -118,7 +118,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	api := gateway.Start(gateway.Config{
 		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
 		Problems: health.problems, Stuck: o.founding.Stuck(journal), Removed: told.removed, Revoked: told.revoked, Log: o.Log,
-		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers,
+		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers, Journals: o.seeds(),
 	})
 	defer api.Close()
 	defer api.Witness(o.identity, func() error { return cmp.Or(o.identity.Ended(), history.OtherRun()) })()

@@ -300,10 +300,8 @@ func TestWhatIsRevokedEndsEverywhereAndStaysEnded(t *testing.T) {
 		c.Start(slices.Concat(rest, workers)...)
 		whoAmI := func() error { return second(olga.API().WhoAmI(ctx, connect.NewRequest(&reprisev1.WhoAmIRequest{}))) }
 		historytest.Eventually(t, "the advice", func() bool { return strings.Contains(fmt.Sprint(whoAmI()), "`reprise cluster lost journal-4`") })
-		historytest.Eventually(t, "a majority", func() bool {
-			_, _ = olga.API().DeclareLost(ctx, connect.NewRequest(&reprisev1.DeclareLostRequest{Nodes: []string{"journal-4"}}))
-			return whoAmI() == nil
-		})
+		must(t, cluster.DeclareLost(ctx, []string{"journal-4"}))
+		historytest.Eventually(t, "a majority", func() bool { return whoAmI() == nil })
 	}
 	restart := func(after string) {
 		c.Stop(c.Nodes()...)

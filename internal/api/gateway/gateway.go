@@ -41,6 +41,8 @@ type Config struct {
 	History   ahead.Saved
 	// Workers is how many the cluster was founded with.
 	Workers int
+	// Journals are those that the configuration names, which the topology may lack.
+	Journals []model.NodeID
 	// SigningKey returns the key that signs exported evidence. Without it, exports are refused.
 	SigningKey func() ed25519.PrivateKey
 	// Problems, if set, returns what is unhealthy on this node, for GetCluster.
@@ -101,6 +103,7 @@ type Gateway struct {
 
 	largestPartMiB  uint32
 	foundingWorkers int
+	configured      []model.NodeID
 	records         *recordReaders
 	mux             *http.ServeMux
 	server          *http.Server
@@ -116,7 +119,7 @@ func Start(config Config) *Gateway {
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), scripts: newScriptStates(), owed: newOwedAnswers(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
-		memberships: newMemberships(),
+		memberships: newMemberships(), configured: config.Journals,
 	}
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
 	g.tokens = access.NewTokens(config.Bootstrap, config.withLostRevocations(g.tokenLoader()))

@@ -24,7 +24,7 @@ func (g *Gateway) DeclareLost(ctx context.Context, req *connect.Request[reprisev
 	}
 	status, _ := g.survey(ctx, true)
 	topology := g.uplink.Topology()
-	lost, pending, err := reshape.Lost(topology, status, req.Msg.Nodes)
+	lost, pending, err := reshape.Lost(topology, g.configured, status, req.Msg.Nodes)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}

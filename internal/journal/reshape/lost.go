@@ -12,7 +12,7 @@ import (
 
 // Lost checks an operator's word that some journal nodes are gone for good. pending says what
 // keeps the others from serving, and is empty once nothing does. status must list the nodes.
-func Lost(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, names []string) (lost []uint32, pending string, err error) {
+func Lost(topology *journalpb.Topology, configured []model.NodeID, status *reprisev1.GetClusterResponse, names []string) (lost []uint32, pending string, err error) {
 	p := &plan{next: topology, status: status}
 	if len(names) == 0 {
 		return nil, "", errors.New("name the journal node that is gone")
@@ -22,8 +22,8 @@ func Lost(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, na
 		if err != nil || id.Role() != model.Journal {
 			return nil, "", fmt.Errorf("%q is not the name of a journal node; no lane waits for a lost worker or agent", text)
 		}
-		// A node whose disk is old may not know the lost one, and a lane may wait for one that only the configuration names.
-		if !slices.ContainsFunc(status.Lanes, func(lane *reprisev1.LaneStatus) bool { return lane.Leader == "" }) && !p.removed(text) {
+		// A node whose disk is old may not know the lost one, so only a leader's topology can show a name to be wrong. Lanes also wait for one that only the configuration names.
+		if p.lane(int(model.ControlLane)).GetLeader() != "" && !p.removed(text) && !slices.Contains(configured, id) {
 			if _, err := p.member(text); err != nil {
 				return nil, "", err
 			}

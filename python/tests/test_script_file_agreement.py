@@ -146,7 +146,7 @@ def test_scripts_that_write_files_agree_with_their_unbroken_runs(binary, tmp_pat
 
     grid = Cluster(binary, tmp_path / "grid", runners=1)
     try:
-        with Runner(grid, "runner-1", "--cores=3", "--memory=8G") as runner, ThreadPoolExecutor(4) as pool:
+        with Runner(grid, "runner-1", "--cores=4", "--memory=8G") as runner, ThreadPoolExecutor(8) as pool:
             trials = [Trial(grid, tmp_path, seed) for seed in SEEDS]
             failures = list(filter(None, pool.map(attempt, trials)))
     finally:

@@ -56,6 +56,18 @@ def test_the_users_edits_during_steps_stay_out_of_the_record_and_cost_no_step(sc
     assert [[each["name"] for each in step["wrote"] if each.get("kept")] for step in steps] == [["rows"]] * 2
 
 
+def test_a_step_around_a_skipped_one_does_not_take_the_users_edit_for_its_own(scripts):
+    source = "reprise.step(lambda: [reprise.step(wait_for)('edit'), stop(1)])(), stop(2)"
+    command, paper = scripts.start(scripts.write(HEAD + source)), scripts.folder / "paper"
+    eventually((scripts.notes / "at edit").exists)
+    paper.write_text("first")
+    (scripts.notes / "edit").touch()
+    job = finished(command).job
+    paper.write_text("second")
+    assert [scripts.resume(job).state for _ in range(2)] == ["interrupted", "succeeded"]
+    assert paper.read_text() == "second"
+
+
 def test_outputs_that_were_deleted_after_the_crash_come_back(scripts):
     first = scripts.run(HEAD + "reprise.step(lambda: [ran(1), add(1), os.system('echo 2 > $((1))')])(), stop()")
     for name in "rows", "1":

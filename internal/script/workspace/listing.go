@@ -79,6 +79,9 @@ func (l listing) names() []string { return slices.Sorted(maps.Keys(l)) }
 
 // list describes a folder, without what it is to skip. Beyond a limit that is not 0, it gives up.
 func list(root string, limit int, skip func(name string, it version) bool) (listing, error) {
+	if root == "/" { // It has the kernel's files too, which are not to be read.
+		return nil, errTooMany
+	}
 	found := listing{}
 	for pending := []string{""}; len(pending) > 0; pending = pending[1:] {
 		entries, err := os.ReadDir(filepath.Join(root, pending[0]))

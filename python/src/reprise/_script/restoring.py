@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from .._wire import Json
 from . import host, names
-from .effects import STORE, UNKNOWN, changes_in, path_of
+from .effects import STORE, UNKNOWN, changes_in, doubtful, path_of
 from .folders import FOLDER, GONE, HASH_LENGTH, OTHER, folders, version_of
 from .strands import MAIN
 
@@ -174,6 +174,7 @@ def carry_out(plan: Plan, kept: list[bytes]) -> None:
             names.stop(f"a skipped step's files cannot be put back: {error}")
     with folders.looked_at(is_restored=True):
         if apart := [path_of(each.change) for each in plan if _is_apart(each.change)]:
+            doubtful.update({path: folders.versions.get(path) for path in apart})
             host.tell("file", name="restored", body={"paths": names.encoded(*apart)})
 
 

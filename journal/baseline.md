@@ -10,7 +10,7 @@ They made more bugs than they closed. Six stayed as marked tests, in which a job
 ## The rule
 
 1. The first start runs in the user's folder. Before it, the cache gets a listing of the script's and working folders, and one synced pack of their files, smallest first, up to 256 MiB.
-2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links, found by inode if they were renamed. A folder that is new to the job gets its own baseline.
+2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links, or copies if they were renamed. A folder that is new to the job gets its own baseline.
 3. A step's effects are the difference between listings before and after it. It is skipped only if each file is as it found it, and the new content is at hand: in the record, the cache, or the user's folder. An addition needs only a file that this start has written.
 4. When the script ends, its changes are published. Publishing only creates, extends and renames, so it can be cut off anywhere.
 
@@ -45,6 +45,22 @@ Marking such steps as never skippable was simpler, but the last release would th
 | Any other | Asks for a new folder, where it computes its old steps again, since their records may lack files. `--in-place` skips them. |
 
 `TestScriptsThatWriteFilesResumeAcrossTheLastRelease` goes both ways with the real release.
+
+## Measured
+
+Wall time of a step in ms, as the mean of 500, in three runs of each that took turns on five cores of a busy machine. The step that writes appends to one file and rewrites another.
+
+| Step | Files | The last release | Now |
+|---|---|---|---|
+| Writes nothing | 10 | 2.9, 2.2, 2.4 | 2.6, 1.4, 2.1 |
+| Writes nothing | 20,000 | 2.1, 2.4, 2.7 | 2.2, 2.8, 3.1 |
+| Writes | 10 | 9.0, 6.3, 8.9 | 3.5, 3.9, 4.2 |
+| Writes | 20,000 | 8.4, 7.1, 8.7 | 3.4, 4.1, 5.1 |
+
+A process's first step lists the folders, which took 150 to 200 ms among 20,000 files, against 9 to 16 ms among ten. Appends are quicker than before, since none waits for the journal.
+
+`test_script_file_agreement.py` kills generated scripts at a call, after a line or while they publish, up to three times, while a user edits the folder. It resumes them in place, without mounts, elsewhere, or on a runner.
+Two of the first 60 failed, for one cause: a step around a skipped one took the user's edit for its own. FILECOUNT
 
 ## Designs that lost
 

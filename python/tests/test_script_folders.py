@@ -194,6 +194,19 @@ beside(), stop(), print(os.path.exists(notes / "go"), *open("1").read().split())
     assert last.lines == ["False 1"] and "other threads or processes" in last.stderr
 
 
+def test_a_step_that_fails_as_it_runs_again_does_not_have_its_recorded_result(scripts):
+    source = """
+@reprise.step
+def solve():
+    assert not (notes / "once").exists(), "the solver is gone"
+    os.system("echo 1 > $((1))")
+solve(), stop()
+"""
+    first = scripts.run(HEAD + source)
+    (elsewhere := scripts.notes / "elsewhere").mkdir()
+    assert "the solver is gone" in scripts.resume(first.job, elsewhere).stderr
+
+
 def test_looking_at_a_locked_file_leaves_the_lock(scripts):
     source = """
 import fcntl, sys

@@ -166,7 +166,7 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 		case now[name].Look == it.Look:
 			err = linkOrCopy(filepath.Join(b.Root, name), to, it.Look)
 		case now[renamed[it.Inode]].Look == it.Look:
-			err = linkOrCopy(filepath.Join(b.Root, renamed[it.Inode]), to, it.Look)
+			err = copyFile(filepath.Join(b.Root, renamed[it.Inode]), to, it.Look) // The user may have meant to keep it from the script.
 		default:
 			lost = append(lost, name)
 		}
@@ -204,6 +204,10 @@ func linkOrCopy(from, to string, it Look) error {
 	if os.Link(from, to) == nil {
 		return nil
 	}
+	return copyFile(from, to, it)
+}
+
+func copyFile(from, to string, it Look) error {
 	source, err := os.Open(from)
 	if err != nil {
 		return err

@@ -28,7 +28,7 @@ func (w *Workspace) setApart(r *root) error {
 	}
 	var err error
 	for _, place := range places {
-		if err = os.MkdirAll(place+suffix, 0o777); err == nil {
+		if err = cmp.Or(os.MkdirAll(filepath.Dir(place), 0o777), os.Mkdir(place+suffix, versionOf(r.Root).Mode.Perm()|0o700)); err == nil {
 			r.Private, r.isPrivate, r.restored = resolved(place+suffix), true, map[string]bool{}
 			break
 		}

@@ -181,7 +181,7 @@ func (p *publishing) carryOut(ctx context.Context) error {
 		changed = map[string]bool{}
 	)
 	for _, name := range p.withheld {
-		steps = append(steps, func() error { return p.place(name, filepath.Join(p.unpublished, name)) })
+		steps = append(steps, func() error { return cmp.Or(os.MkdirAll(p.unpublished, 0o700), p.place(name, filepath.Join(p.unpublished, name))) })
 		changed[filepath.Dir(filepath.Join(p.unpublished, name))] = true
 	}
 	for _, name := range slices.Backward(p.due) {
@@ -228,7 +228,7 @@ func (p *publishing) moveAside(name string) error {
 	if !exists(from) {
 		return nil
 	}
-	err := os.MkdirAll(filepath.Dir(to), 0o777)
+	err := os.MkdirAll(filepath.Dir(to), 0o700) // Its own folder may have hidden it.
 	if err == nil {
 		err = os.Rename(from, to)
 	}

@@ -218,7 +218,9 @@ func TestALargeFileIsFoundUnderAnotherNameAndNamedIfItHasChanged(t *testing.T) {
 	if got := filesIn(w.Site().Working, true); !maps.Equal(got, files{"small": "1", "large": "12345"}) {
 		t.Fatalf("the resume finds %q", got)
 	}
+	check(t, files{"large": "6"}.writeIn(w.Site().Working))
 	w.Close()
+	j.want(files{"small": "1", "moved": "12345"})
 	j.editLater(files{"moved": "54321"})
 	if _, err := j.open(); err == nil || !strings.Contains(err.Error(), "large has changed") {
 		t.Fatalf("the resume says %v", err)

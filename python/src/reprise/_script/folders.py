@@ -100,7 +100,8 @@ class _Folders(PerProcess):
     def looked_at(self, *, is_restored: bool = False) -> Iterator[None]:
         """Brings the listing up to date, and keeps it so for the caller."""
         names.flush()
-        libc().fflush(None)
+        if libc():
+            libc().fflush(None)
         with self._lock, unwatched():
             if not self.is_blind:
                 self._look(is_restored=is_restored)

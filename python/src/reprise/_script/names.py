@@ -140,7 +140,7 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
 
 def _open(open_file: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
     file = open_file(*args, **keywords)
-    if not looking.is_on and file.writable():
+    if not looking.is_on and file.writable() and file.seekable():  # To flush a pipe may wait for ever.
         _writers.add(weakref.ref(file, _writers.discard))
     return file
 

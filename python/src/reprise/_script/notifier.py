@@ -1,12 +1,11 @@
 """Asks Linux which paths have changed, so that a step need not list the script's folders."""
 
-import ctypes
 import os
 import struct
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 # As in inotify(7), for content, attributes, closes after writing, moves, creations and removals.
 _CHANGES, _ONLY_FOLDER, _NO_FOLLOW = 0x3CE, 0x1000000, 0x2000000
@@ -17,8 +16,11 @@ _LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "tm
 
 
 @cache
-def libc() -> ctypes.CDLL:
-    return ctypes.CDLL(None, use_errno=True)
+def libc() -> Any:
+    """Is None in a Python that was built without ctypes."""
+    with suppress(ImportError):
+        return __import__("ctypes").CDLL(None)
+    return None
 
 
 def _remote_devices() -> set[int]:
@@ -31,7 +33,7 @@ class Notifier:
         self._remote = _remote_devices()
         self._folders: dict[int, str] = {}
         if (descriptor := libc().inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)) < 0:
-            raise OSError(ctypes.get_errno(), "inotify")
+            raise OSError("inotify has no room")
         self._descriptor: int = descriptor
 
     @classmethod

@@ -135,7 +135,7 @@ from, and *early trials* are the measurements behind it.
 | [scripts](scripts.md) | A Python script as one job: its record, how a request is known again, and making Qiskit repeat |
 | [reading-scripts](reading-scripts.md) | `interrupted`, diff and why for scripts, and the sandbox of a rerun |
 | [same-work](same-work.md) | When a recorded step or a helper's call is used, and how mapped calls and tasks are seeded |
-| [baseline](baseline.md) | Every start of a script begins with the files that its job first found |
+| [script-folders](script-folders.md) | Every start of a script begins with the files that its job first found |
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
 | [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |
 | [kept-files](kept-files.md) | What a runner keeps of a script's folder, and how a status learns what the record lacks |

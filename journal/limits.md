@@ -188,4 +188,4 @@ The proof does not cover a lock that `run`'s own thread keeps. The kernel's coun
 
 One script adds 1 to the number in a file, once. Another counts the number up to 2, and writes it after each round. Both read 0, write 1, and are killed before any further request.
 Resumed in that folder, both read 1, write 2 and end. The second is right and must go on, or no script could use its own checkpoints. So the first succeeds too, with 2 in place of 1.
-The proof covers only a resume that takes the folder as it is. By default a resume runs in [a copy of the folder as it was](baseline.md), which serves both, and costs the work that a checkpoint holds.
+The proof covers only a resume that takes the folder as it is. By default a resume runs in [a copy of the folder as it was](script-folders.md), which serves both, and costs the work that a checkpoint holds.

@@ -22,7 +22,7 @@ A resume compares no files or environment variables, since a step is where a scr
 `changes.py` compares the script's variables, lists, dicts and objects slot by slot. It keeps a step's changes only if they are new plain data that nothing else holds, and if undoing them gives the first hashes back.
 `traces.py` sees what no hash shows: which objects are one, caches, open files and libraries' settings.
 
-A step's files are found by listing, and put back only into folders that began as the job found them. [The baseline](baseline.md) has that rule.
+A step's files are found by listing, and put back only into folders that began as the job found them. [The baseline](script-folders.md) has that rule.
 
 ## Seeds
 
@@ -32,7 +32,7 @@ A pool's tasks are seeded likewise, from the state in which the worker first had
 ## Not chosen
 
 - **Taking back the job's changes of files before a resume.** It was built, and dropped before any release: it [lost files](bugs/a-resume-deleted-a-files-only-copy.md) and [others' writes](bugs/a-resume-destroyed-another-jobs-writes.md).
-  Nothing shows for sure whose a change is, and some cannot be taken back, so it left [a folder that had never existed](bugs/a-resume-took-back-results-but-not-their-marks.md). [A private copy](baseline.md) takes nothing back.
+  Nothing shows for sure whose a change is, and some cannot be taken back, so it left [a folder that had never existed](bugs/a-resume-took-back-results-but-not-their-marks.md). [A private copy](script-folders.md) takes nothing back.
 - **Noting each generator as it is made.** NumPy's take no weak references, and a step could not tell its own draws from another thread's.
 - **Taking the recorded result of a step whose variables differ.** It may depend on them. Only variables that it just prints or logs are passed over. A step that uses a run's `uuid4` otherwise, and returns a timing, stops a resume once that is emitted.
 - **Skipping a step without its changes.** Every later step would then differ from its record, and new ones would compute from the stale value.

@@ -4,5 +4,5 @@
 // that is still as it was. Otherwise it runs in a private copy of the baseline, whose changes are published when the script ends.
 //
 // Publishing only creates, extends and renames the user's files, and a file is on the disk before it takes another's place. So it
-// may be cut off anywhere and begun again. python/src/reprise/_script/effects.py has the steps' half, and journal/baseline.md the reasons.
+// may be cut off anywhere and begun again. python/src/reprise/_script/effects.py has the steps' half, and journal/script-folders.md the reasons.
 package workspace

@@ -49,6 +49,8 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [ported-helper-cases.patch](ported-helper-cases.patch) applies to five outside cases that need helpers under `reprise run`. Their maps now [ask for them](../bugs/a-helper-read-other-files-in-compiled-code.md).
 
+[ported-flag-file-cases.patch](ported-flag-file-cases.patch) applies to six outside cases whose scripts wait while a file in their folder exists. A resume [finds that file again](../script-folders.md), so it now lies outside the folder.
+
 [ported-untrusted-node-case.patch](ported-untrusted-node-case.patch) applies to the outside case of a node with an old authority. Its set-up left a worker down, which `cluster wait` now misses.
 
 [ported-upgrade-case.patch](ported-upgrade-case.patch) applies to the outside case of an upgrade, which followed the manual's full stop. It now rolls forward, back and forward, and finalizes. It also fails on any fault, wrong answer or wait of a second. The agent stays on the old release.

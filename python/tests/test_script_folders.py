@@ -199,7 +199,7 @@ def test_a_step_that_fails_as_it_runs_again_does_not_have_its_recorded_result(sc
 @reprise.step
 def solve():
     assert not (notes / "once").exists(), "the solver is gone"
-    os.system("echo 1 > $((1))")
+    os.system("echo > $((1))")
 solve(), stop()
 """
     first = scripts.run(HEAD + source)

@@ -181,7 +181,9 @@ func (p *publishing) carryOut(ctx context.Context) error {
 		changed = map[string]bool{}
 	)
 	for _, name := range p.withheld {
-		steps = append(steps, func() error { return cmp.Or(os.MkdirAll(p.unpublished, 0o700), p.place(name, filepath.Join(p.unpublished, name))) })
+		steps = append(steps, func() error {
+			return cmp.Or(os.MkdirAll(p.unpublished, 0o700), p.place(name, filepath.Join(p.unpublished, name)))
+		})
 		changed[filepath.Dir(filepath.Join(p.unpublished, name))] = true
 	}
 	for _, name := range slices.Backward(p.due) {

@@ -132,8 +132,12 @@ func NodeProblems(node *reprisev1.NodeStatus) (problems []string) {
 // packProblems names the replicas that have the log, but not yet all the checkpoints that it names.
 func packProblems(node *reprisev1.NodeStatus) (problems []string) {
 	for _, r := range node.Replicas {
+		lack := fmt.Sprintf("%d packs of lane %d's checkpoints", r.MissingPacks, r.Lane)
+		if r.MissingPacks == 1 { // A store that gives no answer in time counts as lacking one.
+			lack = fmt.Sprintf("a pack of lane %d's checkpoints, or is too busy to say", r.Lane)
+		}
 		if r.MissingPacks > 0 {
-			problems = append(problems, fmt.Sprintf("%s has yet to fetch %d packs of lane %d's checkpoints; keep the other disks until it has", node.Node, r.MissingPacks, r.Lane))
+			problems = append(problems, fmt.Sprintf("%s has yet to fetch %s; keep the other disks until it has all", node.Node, lack))
 		}
 	}
 	return problems

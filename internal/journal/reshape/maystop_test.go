@@ -33,6 +33,7 @@ func TestANodeMayStopOnlyIfTheOthersCanDoWithoutIt(t *testing.T) {
 			s.Lanes[0].Replicas, s.Lanes[0].WantedReplicas = s.Lanes[0].Replicas[:2], s.Lanes[0].WantedReplicas[:2]
 		}, "journal-1", "", "lane 0 has no majority"},
 		"a peer lacks packs":    {func(s status) { findNode(s, "journal-2").Replicas[0].MissingPacks = 3 }, "journal-1", "has yet to fetch 3 packs", ""},
+		"a peer may be busy":    {func(s status) { findNode(s, "journal-2").Replicas[0].MissingPacks = 1 }, "journal-1", "or is too busy to say", ""},
 		"it lacks packs itself": {func(s status) { findNode(s, "journal-2").Replicas[0].MissingPacks = 3 }, "journal-2", "", ""},
 		"a peer has no grid":    {func(s status) { findNode(s, "journal-2").Replicas[0].GridEpoch = 0 }, "journal-1", "its grid", ""},
 	} {

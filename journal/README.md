@@ -213,6 +213,7 @@ from, and *early trials* are the measurements behind it.
 | [testers-finds](testers-finds.md) | How many bugs each part gave after the fourth release, and how many of them a fix had caused |
 | [promise-check-7](promise-check-7.md) | The outside check of the horizon, restores, plans, sign-on and joining |
 | [promise-check-8](promise-check-8.md) | The clients' record under semantics 5 |
+| [checker-failures](checker-failures.md) | Six failures of the outside checker, and whether it or the product was wrong |
 | [review](review.md) | What a close reading found that no seed could |
 
 [bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues), and [workarounds](workarounds.md) what helps.

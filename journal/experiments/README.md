@@ -54,3 +54,5 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 [ported-untrusted-node-case.patch](ported-untrusted-node-case.patch) applies to the outside case of a node with an old authority. Its set-up left a worker down, which `cluster wait` now misses.
 
 [ported-upgrade-case.patch](ported-upgrade-case.patch) applies to the outside case of an upgrade, which followed the manual's full stop. It now rolls forward, back and forward, and finalizes. It also fails on any fault, wrong answer or wait of a second. The agent stays on the old release.
+
+[ported-checker.patch](ported-checker.patch) applies to the outside checker and to the case of a long record. It allows for the refund of a late release and for an outcome that died with its agent, and gives the case time ([checker-failures](../checker-failures.md)).

@@ -161,6 +161,20 @@ func TestAbsenceEndsWithoutItsWitnesses(t *testing.T) {
 	c.settle(time.Second, c.founders...)
 }
 
+func TestAnAbsenceOutlivesAWipedWitnessOnOneHost(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 3, withWorkers)
+	c.sim.Node(node(3)).Crash()
+	c.sim.Run(settledWithin)
+	c.sim.Node(worker(1)).Crash()
+	c.sim.Node(worker(1)).Disk().Wipe()
+	c.start(worker(1))
+	c.sim.Run(witnessLostAfter + settledWithin)
+	c.sim.Node(node(2)).Crash()
+	c.start(node(2))
+	c.settle(time.Second, node(1), node(2))
+}
+
 // The leader opens another absence each time, so that all of its witnesses have run since.
 func TestAbsenceOutlivesItsWitnessesOneByOne(t *testing.T) {
 	t.Parallel()

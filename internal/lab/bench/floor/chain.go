@@ -2,6 +2,7 @@ package floor
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
@@ -12,8 +13,8 @@ type Shape struct {
 	Class  int
 	Across bool
 
-	class *workload.Class
-	parts int
+	class  *workload.Class
+	partOf func(process int) int
 }
 
 // Shapes returns those that a plan's routes can take on so many data lanes.
@@ -22,8 +23,8 @@ func Shapes(plan *traffic.Plan, lanes int) (shapes []Shape) {
 		if class.Shape == workload.Service {
 			continue
 		}
-		s := Shape{Class: i, class: class, parts: plan.Layouts[i].Parts}
-		if shapes = append(shapes, s); lanes > 1 && (class.Linked || s.parts > 1 && class.Fanout > 0) {
+		s := Shape{Class: i, class: class, partOf: plan.Layouts[i].PartOf}
+		if shapes = append(shapes, s); lanes > 1 && (class.Linked || plan.Layouts[i].Parts > 1 && class.Fanout > 0) {
 			s.Across = true
 			shapes = append(shapes, s)
 		}
@@ -49,54 +50,61 @@ func (s Shape) source(random *rand.Rand) (client, noisy bool, bytes int) {
 
 // paths draws the lanes that each branch of a route visits. A message that stays in its part visits none.
 func (s Shape) paths(random *rand.Rand, lanes int, noisy bool) (paths [][]int) {
-	home, step := random.IntN(lanes), 0
-	entry := []int{home}
+	first, step := random.IntN(lanes), 0
 	if s.Across {
 		step = 1
 	}
+	entry, branches := s.route(random)
+	laneOf := func(process int) int { return (first + step*s.partOf(process)) % lanes }
+	home := laneOf(entry)
+	begun := []int{home}
 	if noisy {
-		return [][]int{entry}
+		return [][]int{begun}
 	} else if s.class.Linked && s.Across {
-		entry = append(entry, (home+1+random.IntN(lanes-1))%lanes, home)
+		begun = append(begun, (home+1+random.IntN(lanes-1))%lanes, home)
 	} else if s.class.Linked {
-		entry = append(entry, home, home)
+		begun = append(begun, home, home)
 	}
-	for _, parts := range s.branches(random) {
-		path, at := entry[:len(entry):len(entry)], 0
-		for _, part := range parts {
-			if part != at {
-				path, at = append(path, (home+step*part)%lanes), part
+	for _, processes := range branches {
+		path, at := slices.Clip(begun), entry
+		for _, next := range processes {
+			if s.partOf(next) != s.partOf(at) {
+				path = append(path, laneOf(next))
 			}
+			at = next
 		}
 		paths = append(paths, path)
 	}
 	return paths
 }
 
-// branches draws the parts that a route's messages go to, counting from the part that took the input.
-func (s Shape) branches(random *rand.Rand) (branches [][]int) {
-	if s.parts == 1 || s.class.Fanout == 0 {
-		return [][]int{nil}
+// route draws the process that takes an input, and those that each branch then goes to, as workloads/FORMAT.md has them.
+func (s Shape) route(random *rand.Rand) (entry int, branches [][]int) {
+	if s.class.Fanout == 0 {
+		return 0, [][]int{nil}
 	}
+	half := s.class.Processes / 2
+	even := func() int { return 2 * random.IntN(half) }
 	var chain []int
 	switch s.class.Shape {
 	case workload.Pipeline:
-		for part := range s.parts {
-			chain = append(chain, part)
+		for stage := range 2 * s.class.Fanout {
+			chain = append(chain, stage+1)
 		}
 	case workload.Loop:
 		for range s.class.Fanout {
-			chain = append(chain, random.IntN(s.parts), 0)
+			chain = append(chain, even()+1, 0)
 		}
 	default:
-		for range s.class.Fanout {
-			last := 0
-			if s.class.Shape == workload.Wide {
-				last = random.IntN(s.parts)
-			}
-			branches = append(branches, []int{random.IntN(s.parts), last})
+		head := func() int { return 0 }
+		if s.class.Shape == workload.Wide {
+			head = even
 		}
-		return branches
+		from := random.IntN(half)
+		for j := range s.class.Fanout {
+			branches = append(branches, []int{2*((from+j)%half) + 1, head()})
+		}
+		return head(), branches
 	}
-	return [][]int{chain}
+	return 0, [][]int{chain}
 }

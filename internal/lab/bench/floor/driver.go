@@ -111,7 +111,7 @@ func (d *Driver) Time(ctx context.Context, shapes []Shape, zero time.Time, from,
 
 func (d *Driver) begin(c *chain, shape Shape, random *rand.Rand) {
 	client, noisy, bytes := shape.source(random)
-	f := frame{Kind: input, Paths: shape.paths(random, len(d.layout.Lanes), noisy), Payload: make([]byte, bytes)}
+	f := frame{Kind: input, Paths: shape.paths(random, len(d.layout.Lanes), noisy), Payload: make([]byte, bytes), SendsBytes: shape.class.MessageBytes}
 	if client {
 		f.Gateway = d.layout.Gateways[random.IntN(len(d.layout.Gateways))]
 	}

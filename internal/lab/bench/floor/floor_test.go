@@ -203,20 +203,37 @@ func TestChainsThatDoNotEndAreCountedApart(t *testing.T) {
 func TestASplitRouteVisitsALaneForEachChangeOfPart(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, c := range []struct {
-		class            workload.Class
-		parts            int
-		branches, visits int
+		class                          workload.Class
+		group, parts, branches, visits int
 	}{
-		{workload.Class{Shape: workload.Stream}, 4, 1, 1},
-		{workload.Class{Shape: workload.Loop, Fanout: 3}, 1, 1, 1},
-		{workload.Class{Shape: workload.Loop, Fanout: 3}, 1 << 30, 1, 7},
-		{workload.Class{Shape: workload.Pipeline, Fanout: 4, Linked: true}, 3, 1, 5},
-		{workload.Class{Shape: workload.Sweep, Fanout: 8}, 1 << 30, 8, 3},
-		{workload.Class{Shape: workload.Wide, Fanout: 16}, 1 << 30, 16, 3},
+		{workload.Class{Shape: workload.Stream, Processes: 8}, 1, 4, 1, 1},
+		{workload.Class{Shape: workload.Loop, Processes: 8, Fanout: 3}, 2, 1, 1, 1},
+		// With two parts and groups of one, every hop crosses.
+		{workload.Class{Shape: workload.Loop, Processes: 8, Fanout: 3}, 1, 2, 1, 7},
+		{workload.Class{Shape: workload.Sweep, Processes: 32, Fanout: 8}, 1, 2, 8, 3},
+		{workload.Class{Shape: workload.Wide, Processes: 64, Fanout: 16}, 1, 2, 16, 3},
+		{workload.Class{Shape: workload.Pipeline, Processes: 10, Fanout: 4, Linked: true}, 3, 3, 1, 5},
+		// The fourth part holds no stage.
+		{workload.Class{Shape: workload.Pipeline, Processes: 100, Fanout: 4}, 3, 4, 1, 3},
 	} {
-		paths := Shape{Across: true, class: &c.class, parts: c.parts}.paths(random, 8, false)
-		if len(paths) != c.branches || slices.ContainsFunc(paths, func(p []int) bool { return len(p) != c.visits || p[0] != paths[0][0] }) {
-			t.Errorf("%s in %d parts takes %v", c.class.Shape, c.parts, paths)
+		shape := Shape{Across: true, class: &c.class, partOf: func(p int) int { return p / c.group % c.parts }}
+		for range 20 {
+			paths := shape.paths(random, 8, false)
+			if len(paths) != c.branches || slices.ContainsFunc(paths, func(p []int) bool { return len(p) != c.visits || p[0] != paths[0][0] }) {
+				t.Fatalf("%s in %d parts takes %v", c.class.Shape, c.parts, paths)
+			}
 		}
+	}
+}
+
+func TestOnlyTheFirstVisitCarriesAnInputsBytes(t *testing.T) {
+	var e entry
+	sent := e.split(frame{Paths: [][]int{{0}, {0, 0}, {0, 1}, {0, 1, 0}}, Payload: make([]byte, 1<<20), SendsBytes: 64})
+	var sizes []int
+	for _, out := range slices.Concat(e.inward, e.outward) {
+		sizes = append(sizes, len(out.Payload))
+	}
+	if sent != 3*64 || !slices.Equal(sizes, []int{64, 0, 2 * 64}) {
+		t.Errorf("its outputs have %v bytes, and %d in all", sizes, sent)
 	}
 }

@@ -36,7 +36,9 @@ type frame struct {
 	// Gateway is the station through which a client's chain comes and goes. An agent's has none.
 	Gateway string
 	Payload []byte
-	Session *session
+	// SendsBytes is the size of each message that an input leads to, or in a feed, of all that its vouch must bring.
+	SendsBytes int
+	Session    *session
 	// Failure says why a station is not ready.
 	Failure string
 }

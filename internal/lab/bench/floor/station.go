@@ -111,7 +111,7 @@ func (s *station) take(from *link, f frame) {
 	case save:
 		s.log.save(f.Payload, func() { from.send(frame{Kind: saved, ID: f.ID}) })
 	case feed:
-		from.send(frame{Kind: vouch, ID: f.ID, Payload: f.Payload})
+		from.send(frame{Kind: vouch, ID: f.ID, Payload: make([]byte, f.SendsBytes)})
 	default:
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -144,12 +144,17 @@ func (s *station) propose(in frame) {
 	e := &entry{lane: in.Paths[0][0], unvouched: vouches}
 	lane := s.Layout.Lanes[e.lane]
 	e.unsaved = (1+len(lane.Followers))/2 + 1
-	e.split(in)
+	sent := e.split(in)
 	s.lastID++
 	id := s.lastID
 	s.entries[id] = e
-	for _, worker := range lane.Shards[rand.IntN(len(lane.Shards))] {
-		s.peers[worker].send(frame{Kind: feed, ID: id, Payload: in.Payload})
+	copies := lane.Shards[rand.IntN(len(lane.Shards))]
+	for i, worker := range copies {
+		f := frame{Kind: feed, ID: id, Payload: in.Payload}
+		if i > 0 || len(copies) == vouches { // Of more, the first sends no bodies.
+			f.SendsBytes = sent
+		}
+		s.peers[worker].send(f)
 	}
 	for _, follower := range lane.Followers {
 		s.peers[follower].send(frame{Kind: save, ID: id, Payload: in.Payload})
@@ -157,8 +162,8 @@ func (s *station) propose(in frame) {
 	s.log.save(in.Payload, func() { s.take(nil, frame{Kind: saved, ID: id}) })
 }
 
-// split makes one output for each lane that some paths go to next, and one reply for all that end.
-func (e *entry) split(in frame) {
+// split makes one output for each lane that some paths go to next, and one reply for all that end. It returns their bytes.
+func (e *entry) split(in frame) (bytes int) {
 	const nowhere = -1
 	onward := map[int][][]int{}
 	for _, path := range in.Paths {
@@ -172,13 +177,17 @@ func (e *entry) split(in frame) {
 		out := in
 		if out.Paths = onward[next]; next == nowhere {
 			out.Kind, out.Payload = reply, nil
+		} else {
+			out.Payload = make([]byte, in.SendsBytes*len(out.Paths))
 		}
+		bytes += len(out.Payload)
 		if next == e.lane {
 			e.inward = append(e.inward, out)
 		} else {
 			e.outward = append(e.outward, out)
 		}
 	}
+	return bytes
 }
 
 // count lets outputs go on in their own lane once two copies vouch. All others also wait for the commit.

@@ -168,7 +168,7 @@ func share(c *workload.Class, p int) float64 {
 func (l Layout) peakCores(w *workload.Workload, c *workload.Class) float64 {
 	shares, largest := make([]float64, l.Parts), 0.0
 	for p := range c.Processes {
-		part := p / l.group % l.Parts
+		part := l.PartOf(p)
 		shares[part] += share(c, p)
 		largest = max(largest, shares[part])
 	}
@@ -190,6 +190,9 @@ func (l Layout) peakCores(w *workload.Workload, c *workload.Class) float64 {
 	inputs, messages := w.Peak(c)
 	return messages*largest*each + inputs*entry
 }
+
+// PartOf returns the part that holds one of the workload's processes.
+func (l Layout) PartOf(process int) int { return process / l.group % l.Parts }
 
 // Process returns the workload's number of the process that a part spawned
 // n-th, or -1 for the part's main, which is process 0 there.

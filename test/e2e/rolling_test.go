@@ -93,7 +93,7 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	l, holder := u.startLoad(), old.start("steady", steady, "--on-fault", "abort")
 	script := old.json("submit", u.write("steady.py", steadyScript), "--memory", "256M").text("job")
 	printed := 0
-	goesOn := func(phase string) {
+	goesOn := func(phase string) time.Duration {
 		u.eventually("the script goes on "+phase, func() bool {
 			before := printed
 			if state := old.json("status", script); state.at("state") == "failed" {
@@ -102,7 +102,14 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 			printed = strings.Count(old.ok("logs", script, "--output"), "\n")
 			return printed > before
 		})
-		t.Logf("%s, the longest route wait was %v", phase, l.takeLongestRoute())
+		longest := l.takeLongestRoute()
+		t.Logf("%s, the longest route wait was %v", phase, longest)
+		return longest
+	}
+	goesOnPromptly := func(phase string) {
+		if longest := goesOn(phase); longest >= time.Second {
+			t.Errorf("%s, with no node killed, a route waited %v", phase, longest)
+		}
 	}
 	goesOn("before the upgrade")
 	windows := old.json("reservations", "--device", "alpha/q0").at("reservations.0.id")
@@ -116,7 +123,8 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	u.ok("checkpoint")
 	u.json("cluster").is("semantics", lastRelease.semantics, "nodes.0.semantics", model.Semantics)
 	newcomer := u.start("language", language)
-	goesOn("on the way forward")
+	goesOnPromptly("on the way forward")
+	u.faults().is("#", 0)
 
 	old.killOnto(u.json("cluster").text("lanes.0.leader"))
 	old.killOnto("worker-2")
@@ -142,7 +150,7 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 		t.Errorf("the switch should be recorded once:\n%s", acts)
 	}
 	u.asks(newcomer, true)
-	goesOn("through the switch")
+	goesOnPromptly("through the switch")
 
 	u.json("reservations", "--device", "alpha/q0").is("reservations.#", 1, "reservations.0.id", windows)
 	u.ok("send", holder, "0")

@@ -74,9 +74,10 @@ func takeTurnsToFail(c *cluster, random *rand.Rand) {
 		c.t.Logf("at %v, %s %s", c.sim.Now(), victim, kind)
 		down, cut[victim] = append(down, victim), kind == "is cut off"
 		for _, id := range withWorker(victim) {
-			if kind == "crashes" {
+			switch kind {
+			case "crashes":
 				c.sim.Node(id).Crash()
-			} else if kind == "stalls" {
+			case "stalls":
 				c.sim.Node(id).Pause()
 			}
 		}

@@ -49,7 +49,7 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [ported-helper-cases.patch](ported-helper-cases.patch) applies to five outside cases that need helpers under `reprise run`. Their maps now [ask for them](../bugs/a-helper-read-other-files-in-compiled-code.md).
 
-[ported-flag-file-cases.patch](ported-flag-file-cases.patch) applies to six outside cases whose scripts wait while a file in their folder exists. A resume [finds that file again](../script-folders.md), so it now lies outside the folder.
+[ported-flag-file-cases.patch](ported-flag-file-cases.patch) applies to seven outside cases whose scripts wait for a file in their folder to come or go. A resume [finds the folder as it was](../script-folders.md), so that file now lies outside it.
 
 [ported-untrusted-node-case.patch](ported-untrusted-node-case.patch) applies to the outside case of a node with an old authority. Its set-up left a worker down, which `cluster wait` now misses.
 

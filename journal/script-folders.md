@@ -22,7 +22,7 @@ The resume shows which files are the job's by writing them again. Nothing is eve
 
 | Question | Named by the script | Not named |
 |---|---|---|
-| A file changed during a step, in the user's folder. Was that the user? | Up to 1 MiB goes into the record. | The content stays in the cache. A resume puts it into its copy, and publishes it only where nothing is. |
+| A file changed during a step, in the user's folder. Was that the user? | Up to 1 MiB goes into the record. | The content stays in the cache. A resume puts it into its copy, and publishes it only where nothing is, if the step ran a program. |
 | Two jobs shared a folder, and a file differs. Which version keeps the name? | The job's, unless the other named it too | The folder's |
 
 A first design kept all content of a first start out of the record. Every rerun would then have computed each step that writes, and needed its undeclared inputs.
@@ -78,7 +78,7 @@ Only the first and last were built.
 - Files outside the two folders, links' targets, and network calls can be changed twice. Without mounts, another program can read a stale file by its full path.
 - Two writers' changes of one file are not merged. Both versions are kept. If the other wrote before the crash, and was not this user's job, its version is the one set aside.
 - A resume lacks what others added after the job began, such as a file that tells it to stop. One whose absence ends the script is admitted to the next resume.
-- A file that another program made during a step, and removed later, comes back. The record has the names and hashes of such files.
+- A file that somebody made during a step and removed later comes back if the step ran a program, and is otherwise set aside. The record has the names and hashes of such files.
 - What a killed program left under a name that does not repeat stays.
 - A resume that updates a hard-linked large file changes the user's own at once.
 - NFS and macOS have not been tried. Their paths were, by turning off inotify and mounts.

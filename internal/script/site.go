@@ -220,6 +220,7 @@ type fileQuestion struct {
 	Paths          [][]byte
 	Name           string
 	Size, Modified int64
+	Ran            bool
 }
 
 // answerOfFiles serves an opFile.
@@ -243,7 +244,7 @@ func (h *host) answerOfFiles(asked *request) (answer any, err error) {
 		return w.Skipped(), nil
 	case asked.Name == "restored":
 		for _, path := range q.Paths {
-			w.Restored(string(path))
+			w.Restored(string(path), q.Ran)
 		}
 	}
 	return nil, nil

@@ -33,6 +33,8 @@ type baseline struct {
 	Kept map[string]copied
 	// Private is the last copy that a start has run in.
 	Private string
+	// Earlier has the copies before that, with what their scripts wrote.
+	Earlier []string
 	// Publishing has the names that a start has begun to publish, and that are therefore the job's.
 	Publishing map[string]bool
 	// Missed is the error of a script that lacked a file, and Then has the names that the user's folder had at that time.

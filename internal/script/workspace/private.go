@@ -16,8 +16,8 @@ import (
 // setApart makes a private copy of a root's baseline.
 func (w *Workspace) setApart(r *root) error {
 	if r.Private != "" {
-		_ = RemoveAll(r.Private) // It was an earlier start's, whose work this one does again.
-		r.removeEmpty()
+		r.prune() // Its script may have moved a file's only copy there.
+		r.Earlier = append(r.Earlier, r.Private)
 	}
 	w.isMounted = w.start.CanMount()
 	// A neighbour has the same "..". The cache is for a folder that the user cannot write.
@@ -187,12 +187,13 @@ func (w *Workspace) FirstHash(path string, size, modified int64) string {
 }
 
 // Restored notes that a skipped step has made one of the script's paths as it once saw it become in the user's folder.
-// That may have been another's doing, so it is published only where nothing is.
-func (w *Workspace) Restored(path string) {
+// That may have been another's doing, so it is published only where nothing is, and only if the step ran a program.
+// A database's sidecar never is, as it would be played into a later version.
+func (w *Workspace) Restored(path string, ranProgram bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if r, name := w.locate(path); r != nil && r.isPrivate {
-		r.given[name], r.restored[name] = versionOf(filepath.Join(r.Private, name)), true
+		r.given[name], r.restored[name] = versionOf(filepath.Join(r.Private, name)), ranProgram && name == mainOf(name)
 	}
 }
 

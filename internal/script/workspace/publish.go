@@ -63,11 +63,30 @@ func (w *Workspace) Publish(ctx context.Context) (err error) {
 		} else if len(p.withheld) > 0 {
 			err = errors.Join(err, &Unpublished{p.withheld, p.unpublished})
 		}
+		if len(p.strays) > 0 {
+			w.start.Note("What had come during a step as %s, and has gone since, is in %s.", someOf(p.strays), p.unpublished)
+		}
+		for _, earlier := range r.Earlier {
+			if r.dropPublished(earlier); exists(earlier) {
+				w.start.Note("What an interrupted resume wrote, and the folder lacks, stays in %s.", earlier)
+			}
+		}
 		_ = RemoveAll(r.Private) // All that counts has another name.
 		r.removeEmpty()
 		_ = os.Remove(own) // It stays if anything was set aside.
 	}
 	return err
+}
+
+// dropPublished removes from an earlier copy each file with which the user's now begins.
+func (r *root) dropPublished(earlier string) {
+	found, _ := r.listAt(earlier) // It may be gone.
+	for _, name := range slices.Backward(found.names()) {
+		if path := filepath.Join(earlier, name); !found[name].isFile() || begins(filepath.Join(r.Root, name), path) {
+			_ = os.Remove(path) // A folder stays if it holds something.
+		}
+	}
+	_ = os.Remove(earlier) // Likewise.
 }
 
 // publishing compares a private copy, which is ours, with the user's folder.
@@ -77,6 +96,8 @@ type publishing struct {
 	final, theirs listing
 	// due has the names to give the script's version, or to clear. withheld has those whose user's version stays.
 	due, withheld []string
+	// strays were restored, but are more likely another's files that have gone since.
+	strays []string
 	// replaced and unpublished are the folders for the versions that lose their names. setAside names what is in the first.
 	replaced, unpublished string
 	setAside              []string
@@ -91,6 +112,11 @@ func (p *publishing) plan(isMounted bool) (err error) {
 	for name, then := range p.now {
 		if !isMounted && then.isFile() && !p.others[name] && then.Look != p.Files[name].Look && then.Look != p.theirs[name].Look {
 			return fmt.Errorf("%s has changed there both before and during this resume, so a program of the job's may have changed it twice", name)
+		}
+	}
+	for _, name := range p.final.names() {
+		if mayCome, is := p.restored[name]; is && !mayCome && p.final[name].isFile() && !p.theirs[name].exists() && !p.isTouched(name) {
+			p.strays = append(p.strays, name)
 		}
 	}
 	names := slices.Concat(p.final.names(), p.theirs.names())
@@ -152,14 +178,18 @@ func (p *publishing) isContested(name string) bool {
 
 // begins reports whether the script's file begins with all that the user's has.
 func (p *publishing) begins(name string) bool {
-	ours, theirs := p.final[name], versionOf(filepath.Join(p.Root, name))
-	if !ours.isFile() || !theirs.isFile() || theirs.Size > ours.Size {
+	return begins(filepath.Join(p.Private, name), filepath.Join(p.Root, name))
+}
+
+func begins(whole, part string) bool {
+	long, short := versionOf(whole), versionOf(part)
+	if !long.isFile() || !short.isFile() || short.Size > long.Size {
 		return false
-	} else if ours.Inode == theirs.Inode && ours.Look == theirs.Look {
+	} else if long.Inode == short.Inode && long.Look == short.Look {
 		return true
 	}
-	a, err := hashOf(filepath.Join(p.Private, name), theirs.Size)
-	b, unread := hashOf(filepath.Join(p.Root, name), theirs.Size)
+	a, err := hashOf(whole, short.Size)
+	b, unread := hashOf(part, short.Size)
 	return cmp.Or(err, unread) == nil && bytes.Equal(a, b)
 }
 
@@ -180,7 +210,7 @@ func (p *publishing) carryOut(ctx context.Context) error {
 		steps   []func() error
 		changed = map[string]bool{}
 	)
-	for _, name := range p.withheld {
+	for _, name := range slices.Concat(p.withheld, p.strays) {
 		steps = append(steps, func() error {
 			return cmp.Or(os.MkdirAll(p.unpublished, 0o700), p.place(name, filepath.Join(p.unpublished, name)))
 		})

@@ -227,6 +227,32 @@ func TestALargeFileIsFoundUnderAnotherNameAndNamedIfItHasChanged(t *testing.T) {
 	}
 }
 
+func TestAnothersFileThatHasGoneDoesNotComeBack(t *testing.T) {
+	j := newJob(t, files{"db": "0"})
+	j.start(nil).Close()
+	j.editLater(files{"db": "later"})
+	w := j.start(nil)
+	defer w.Close()
+	restored := files{"db-wal": "stale", "lock": "held", "solved": "1"}
+	check(t, restored.writeIn(w.Site().Working))
+	for name := range restored {
+		w.Restored(filepath.Join(j.folder, name), name != "lock")
+	}
+	check(t, w.Publish(t.Context()))
+	j.want(files{"db": "later", "solved": "1"})
+	j.wantKept(restored)
+}
+
+func TestWhatOnlyAnInterruptedResumeHasIsKept(t *testing.T) {
+	j := newJob(t, nil)
+	j.start(files{"log": "1"}).Close()
+	j.start(files{"log": "12", "moved in": "the only copy"}).Close()
+	check(t, j.finish(t.Context(), files{"log": "123"}))
+	if j.wantKept(files{"moved in": "the only copy"}); len(filesIn(j.folder, true)) != 2 {
+		t.Fatalf("the folder has %q", filesIn(j.folder, true))
+	}
+}
+
 func TestASweepForgetsOnlyJobsThatHaveEnded(t *testing.T) {
 	j := newJob(t, files{"a": "1"})
 	w, other := j.start(nil), StoreOf(j.store.cache, 8, time.Unix(1, 0))

@@ -77,7 +77,8 @@ type root struct {
 	// isPrivate says that the script runs in a copy. given has what that got without the script's doing.
 	isPrivate bool
 	given     listing
-	// restored has the files that skipped steps have put back, but that another program may have written.
+	// restored has the files that skipped steps have put back, but that somebody else may have written.
+	// Each says whether it may take its name if that is free.
 	restored map[string]bool
 }
 

@@ -173,9 +173,11 @@ def carry_out(plan: Plan, kept: list[bytes]) -> None:
         except OSError as error:  # The script would take it for the step's own.
             names.stop(f"a skipped step's files cannot be put back: {error}")
     with folders.looked_at(is_restored=True):
-        if apart := [path_of(each.change) for each in plan if _is_apart(each.change)]:
-            doubtful.update({path: folders.versions.get(path) for path in apart})
-            host.tell("file", name="restored", body={"paths": names.encoded(*apart)})
+        for ran in False, True:
+            some = (each.change for each in plan if _is_apart(each.change) and bool(each.change.get("ran")) == ran)
+            if apart := [*map(path_of, some)]:
+                doubtful.update({path: folders.versions.get(path) for path in apart})
+                host.tell("file", name="restored", body={"paths": names.encoded(*apart), "ran": ran})
 
 
 def _clear(change: Json) -> None:

@@ -62,7 +62,7 @@ func (a *author) steps(checkpoint bool) []func() {
 func (a *author) seal(checkpoint bool) {
 	books := a.control()
 	seal := model.Seal{
-		Epoch: books.Seal.Epoch + 1, Time: a.clock, Lanes: len(a.lanes) - 1, Semantics: model.Semantics, Checkpoint: checkpoint, Settled: books.Chained, Chained: books.Chained,
+		Epoch: books.Seal.Epoch + 1, Time: a.clock, Lanes: len(a.lanes) - 1, Semantics: a.founding.Semantics, Checkpoint: checkpoint, Settled: books.Chained, Chained: books.Chained,
 	}
 	a.clock += model.Time(10*time.Millisecond) + model.Time(a.rand.Int64N(int64(time.Millisecond)))
 	a.lanes[model.ControlLane].commit(seal.Input(model.KindSeal))

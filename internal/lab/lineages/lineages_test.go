@@ -37,11 +37,18 @@ func TestHistoriesStayApart(t *testing.T) {
 	t.Log(summary.Coverage)
 }
 
-// One replica has let go of the segment with which the lane now ends, and another still has it.
-func TestALaneThatIsCutAtASegmentsEndIsArchived(t *testing.T) {
-	for _, v := range Run(t.Context(), 620003621, nil).Violations {
+// playAsFound runs a seed under semantics 5. Later rules make other requests of the store, so that the seed would draw another play.
+func playAsFound(t *testing.T, seed uint64) {
+	w := newWorld(t.Context(), seed, nil)
+	w.founding.Semantics = 5
+	for _, v := range w.run().Violations {
 		t.Errorf("it breaks %q: %s", v.Rule, v.Detail)
 	}
+}
+
+// One replica has let go of the segment with which the lane now ends, and another still has it.
+func TestALaneThatIsCutAtASegmentsEndIsArchived(t *testing.T) {
+	playAsFound(t, 620003621)
 }
 
 func TestASeedRepeats(t *testing.T) {
@@ -120,7 +127,5 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func TestNoWorkerGoesBackToAReplacedLineage(t *testing.T) {
-	for _, v := range Run(t.Context(), 730006925, nil).Violations {
-		t.Errorf("it breaks %q: %s", v.Rule, v.Detail)
-	}
+	playAsFound(t, 730006925)
 }

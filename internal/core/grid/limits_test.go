@@ -133,7 +133,8 @@ func TestLoadNamesANewerFormat(t *testing.T) {
 	}
 }
 
-var notInEveryOutcome = []string{"expired", "waiting_for", "queue", "behind", "shown_state", "args_omitted", "result_omitted", "parent_revision"}
+var notInEveryOutcome = []string{"expired", "waiting_for", "queue", "behind", "shown_state", "args_omitted", "result_omitted", "parent_revision",
+	"unconfirmed", "warnings", "faults_omitted"}
 
 func TestLargeArgumentsAreReportedOnceAndNotKept(t *testing.T) {
 	d, args := newDriver(), strings.Repeat("x", 100_000)

@@ -3,7 +3,7 @@ package rules
 import "github.com/reprise-grid/reprise/internal/core/model"
 
 // previous is the semantics of the last release, beside whose nodes this one can run.
-const previous = 5
+const previous = model.Semantics - 1
 
 // Previous returns the rules of the last release. A cluster keeps them until an operator finalizes its upgrade.
 func Previous() Set { return Set{previous - 1} }

@@ -9,7 +9,9 @@ Reading the code showed that a supervisor was not enough either. The default one
 | Give such a service a default supervisor | A restart loses the process's state, so a service that counts or caches would go on with wrong answers, unasked. If that process is `main`, it would also spawn its children twice. An end is better than that. |
 | Go back to the `recv`, and keep what the step changed | It needs no copy of the data, but half of an update would stay, while the step's messages were dropped. |
 | Copy each object when the step first changes it | Exact at any size, and cheap for a step that only reads. It needs a barrier in each of the interpreter's fast paths that write, and a log that checkpoints can save in mid-step. Not built. |
-| **Copy the process before the call, and put the copy back** | Chosen. It is exact, and the cell did it already for large calls. |
+| Copy now and then, keep the messages since, and run those steps again after a failure | Exact at any size and rate. But each host call would need a silent form with its recorded answer, and the copy and the messages would stay in memory and in checkpoints. Not built. |
+| Copy the process before every call, and put the copy back | Built first. It made busy services up to 130 times slower. |
+| **The same, with a share of the service's fuel** | Chosen. It is exact where it applies, and the cell did it already for large calls. |
 
 The copy is made only where an error would end a service that allows others: the process has no supervisor, or all of its supervisors have used up their restarts. So a supervised service pays nothing until it is in trouble.
 A service that only its owner may call still fails, with its traceback, as any other job does.
@@ -26,5 +28,19 @@ The time for each of 1,000 calls to a process that holds a dict of one-element l
 | 30,000, which is over the bound | 0.7 µs | 2.9 µs, and the call is not undone |
 
 So the copy is bounded at 1 MiB. Without a bound, a large cache would spend tens of milliseconds on each call. Globals and other frozen values are shared, and do not count.
+
+That bound was not enough. These costs looked small for one call, but the service pays them in fuel, and nobody had worked out the rate that they leave. The benchmark's own services have no supervisor, and that of `one-giant.json` holds 768 KiB in each process.
+One caller kept 200 calls under way for 2 s, on a cluster of one machine with three busy cores. These are calls a second, from one run each. The machine was busier for the last column, whose runs also include the first burst of copies:
+
+| The process holds | Semantics 5 | A copy for every call | With the share |
+|---|---|---|---|
+| 8 words | 34,000 | 35,000 | 46,000 |
+| An array of 64 KiB | 42,000 | 6,900 | 24,000 |
+| An array of 768 KiB | 38,000 | 990 | 30,000 |
+| A dict of 3,000 lists | 26,000 | 590 | 29,000 |
+| 2,000 lists of 100, which the copy finds too large only at its end | 35,000 | 260 | 24,000 |
+
+So copies of over 4 KiB get a 32nd of the service's fuel, and may run three seconds into debt. That covers about 18 calls a second to the dict above, after a burst of 55. A busier service is as exposed as it was, and needs a supervisor.
+An undone call clears the debt, since bad calls come in runs, as from an array's members. A stranger can thus slow a service, which is better than ending it.
 
 The rule goes by a job's language, since it changes a cell's saved state. A service that was running at the upgrade must be submitted again to get it.

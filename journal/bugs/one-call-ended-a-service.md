@@ -13,4 +13,4 @@ From semantics 5 that holds for a large call that meets a limit. From semantics 
 
 **Cost.** The service pays fuel for the copy, which is not held against its memory.
 
-**What is left.** A supervisor is still needed if the process holds over 1 MiB of changeable data and over eight times the call, or hands the work to a later step. `TestAFailedCallEndsNoServiceThatHoldsMegabytes` is marked for the first.
+**What is left.** A supervisor is still needed if the process holds over 1 MiB of changeable data and over eight times the call, or over 4 KiB and is busy, or hands the work to a later step. `TestAFailedCallEndsNoServiceThatHoldsMegabytes` is marked for the first.

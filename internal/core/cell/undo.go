@@ -16,8 +16,10 @@ const (
 	largeCallOf = 1024
 	// The copy of a process may take undoPerByte times as much as the call, up to one part in undoOf of the limit.
 	undoPerByte, undoOf = 8, 4
-	// In a public service it may take publicUndoBytes, if that is more, however small the call.
-	publicUndoBytes = 1 << 20
+	// In a public service it may take cheapUndoBytes however small the call, and publicUndoBytes while the job has paid for earlier copies.
+	cheapUndoBytes, publicUndoBytes = 4 << 10, 1 << 20
+	// It pays for those with one part in undoFuelOf of its fuel, and may owe for as long as it may save.
+	undoFuelOf = 32
 )
 
 // undo is a process as it was in the recv that gave it a call.
@@ -35,18 +37,24 @@ func (c *Cell) isLargeCall(m *message) bool {
 
 // prepareUndo comes before a process wakes with a call.
 func (c *Cell) prepareUndo(p *process, m *message) {
-	most := undoPerByte * m.size
+	most, exposed := undoPerByte*m.size, c.public && !c.wouldRestart(p)
 	switch {
 	case c.argsJSON != "": // The top level can change the globals too.
-		return
-	case c.public && !c.wouldRestart(p):
-		most = max(most, publicUndoBytes)
-	case !c.isLargeCall(m):
-		return
+	case exposed && c.copiesPaidAt < c.now+burst:
+		before := c.spent()
+		c.copyForUndo(p, m.origin, max(most, publicUndoBytes))
+		c.copiesPaidAt = max(c.copiesPaidAt, c.now) + model.Time((c.spent()-before)*undoFuelOf*1000/c.millicores)
+	case exposed:
+		c.copyForUndo(p, m.origin, max(most, cheapUndoBytes))
+	case c.isLargeCall(m):
+		c.copyForUndo(p, m.origin, most)
 	}
+}
+
+func (c *Cell) copyForUndo(p *process, origin, most int64) {
 	if thread, atExit := c.m.Snapshot(&p.thread, p.atExit, min(most, c.memoryMiB<<20/undoOf)); thread != nil {
 		deadline, _ := p.answer.AsInt()
-		c.step.undo = &undo{atExit: atExit, filter: p.filter, deadline: model.Time(deadline), origin: m.origin}
+		c.step.undo = &undo{atExit: atExit, filter: p.filter, deadline: model.Time(deadline), origin: origin}
 		thread.MoveTo(&c.step.undo.thread)
 	}
 }
@@ -55,6 +63,7 @@ func (c *Cell) prepareUndo(p *process, m *message) {
 func (c *Cell) failOnlyCall(p *process, u *undo, err error) {
 	c.logEscalation(&reprisev1.Escalation{Process: p.pid, Reason: reasonFor(err), Error: describe(err)})
 	c.answer(u.origin, nil, reasonFor(err))
+	c.copiesPaidAt = 0 // One bad call is seldom alone.
 	u.thread.MoveTo(&p.thread)
 	p.wait, p.awaited, p.at, p.filter, p.atExit = waitMessage, 0, 0, u.filter, u.atExit
 	if u.deadline != 0 {

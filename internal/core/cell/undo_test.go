@@ -126,3 +126,71 @@ func resultAfterCalls(l *lane, seconds int, sent ...string) string {
 	}
 	return got
 }
+
+// timedService returns how many whole seconds it took over so many calls.
+const timedService = `
+def main(args):
+    ballast, first = %s, None
+    for _ in range(%d):
+        m = recv(kind = "call")
+        first = first or now()
+        reply(m.origin, m.value.upper())
+    return int(now() - first)
+`
+
+// Its fuel covers so many calls at once, but would take many seconds over a copy for each.
+func TestCopiesDoNotSlowABusyService(t *testing.T) {
+	const many = 20_000
+	for _, ballast := range []string{"words(98304)", "{i: [i] for i in range(3000)}", "[list(range(100)) for i in range(2000)]"} {
+		l := newLane(t)
+		l.mark(0)
+		l.decide(job1, startOf(t, fmt.Sprintf(timedService, ballast, many), &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
+		l.mark(time.Second)
+		calls(many, "'a'")(l)
+		for range 50 {
+			l.run()
+			l.mark(10 * time.Millisecond)
+		}
+		if got := resultAfterCalls(l, 0); got != "0" {
+			t.Errorf("with %s, the service's result after half a second is %q", ballast, got)
+		}
+	}
+}
+
+// Each gets its good calls, a rest, and then ten more at once with the bad ones.
+func TestWhichBusyServicesOutliveAFailedCall(t *testing.T) {
+	for name, c := range map[string]struct {
+		ballast, good, bad int
+		rest               time.Duration
+		outlives           bool
+	}{
+		"a small one, however busy":          {0, 20_000, 1, 0, true},
+		"a large one that has had a rest":    {3000, 200, 1, 3 * time.Second, true},
+		"a large one, however many fail":     {3000, 1, 200, 0, true},
+		"not a large one that has just paid": {3000, 200, 1, 0, false},
+	} {
+		for _, restores := range []bool{false, true} {
+			l := newLane(t)
+			l.mark(0)
+			source := fmt.Sprintf(timedService, fmt.Sprintf("{i: [i] for i in range(%d)}", c.ballast), c.good+11)
+			l.decide(job1, startOf(t, source, &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
+			l.mark(time.Second)
+			for _, send := range []func(*lane){calls(c.good, "'a'"), calls(10+c.bad, "'a' if _ < 10 else 1"), calls(1, "'b'")} {
+				send(l)
+				l.checkpoint = false
+				for range 20 {
+					l.run()
+					l.mark(5 * time.Millisecond)
+				}
+				l.checkpoint = restores
+				if l.mark(c.rest + time.Millisecond); restores {
+					l.restore()
+					l.mark(time.Millisecond)
+				}
+			}
+			if got := resultAfterCalls(l, 3); (got != "") != c.outlives || got == "no end" {
+				t.Errorf("%s, with restores %t: it gives %q", name, restores, got)
+			}
+		}
+	}
+}

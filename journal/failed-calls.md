@@ -29,7 +29,7 @@ The time for each of 1,000 calls to a process that holds a dict of one-element l
 
 So the copy is bounded at 1 MiB. Without a bound, a large cache would spend tens of milliseconds on each call. Globals and other frozen values are shared, and do not count.
 
-That bound was not enough. These costs looked small for one call, but the service pays them in fuel, and nobody had worked out the rate that they leave. The benchmark's own services have no supervisor, and that of `one-giant.json` holds 768 KiB in each process.
+That bound was not enough. These costs looked small for one call, but nobody had worked out the rate that they leave. The benchmark's own services have no supervisor, and that of `one-giant.json` holds 768 KiB in each process.
 One caller kept 200 calls under way for 2 s, on a cluster of one machine with three busy cores. These are calls a second, from one run each. The machine was busier for the last column, whose runs also include the first burst of copies:
 
 | The process holds | Semantics 5 | A copy for every call | With the share |
@@ -40,7 +40,7 @@ One caller kept 200 calls under way for 2 s, on a cluster of one machine with th
 | A dict of 3,000 lists | 26,000 | 590 | 29,000 |
 | 2,000 lists of 100, which the copy finds too large only at its end | 35,000 | 260 | 24,000 |
 
-So copies of over 4 KiB get a 32nd of the service's fuel, and may run three seconds into debt. That covers about 18 calls a second to the dict above, after a burst of 55. A busier service is as exposed as it was, and needs a supervisor.
+So copies of over 4 KiB get a 32nd of the service's fuel, and may run three seconds into debt. That covers about 80 calls a second to the dict above, whose copy costs 200,000 fuel, after a burst of 240. A busier service is as exposed as it was, and needs a supervisor.
 An undone call clears the debt, since bad calls come in runs, as from an array's members. A stranger can thus slow a service, which is better than ending it.
 
 The rule goes by a job's language, since it changes a cell's saved state. A service that was running at the upgrade must be submitted again to get it.

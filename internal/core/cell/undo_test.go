@@ -165,9 +165,9 @@ func TestWhichBusyServicesOutliveAFailedCall(t *testing.T) {
 		outlives           bool
 	}{
 		"a small one, however busy":          {0, 20_000, 1, 0, true},
-		"a large one that has had a rest":    {3000, 200, 1, 3 * time.Second, true},
-		"a large one, however many fail":     {3000, 1, 200, 0, true},
-		"not a large one that has just paid": {3000, 200, 1, 0, false},
+		"a large one that has had a rest":    {3000, 300, 1, 3 * time.Second, true},
+		"a large one, however many fail":     {3000, 1, 300, 0, true},
+		"not a large one that has just paid": {3000, 300, 1, 0, false},
 	} {
 		for _, restores := range []bool{false, true} {
 			l := newLane(t)

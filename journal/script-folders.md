@@ -60,7 +60,8 @@ Wall time of a step in ms, as the mean of 500, in three runs of each that took t
 A process's first step lists the folders, which took 150 to 200 ms among 20,000 files, against 9 to 16 ms among ten. Appends are quicker than before, since none waits for the journal.
 
 `test_script_file_agreement.py` kills generated scripts at a call, after a line or while they publish, up to three times, while a user edits the folder. It resumes them in place, without mounts, elsewhere, or on a runner.
-Two of the first 60 failed, for one cause: a step around a skipped one took the user's edit for its own.
+Two of the first 60 failed, for one cause: a step around a skipped one took the user's edit for its own. After that fix, 1,000 fresh scripts agreed, of which 864 were killed, 1,679 times in all. The others ended before their kills.
+They missed [two losses](bugs/a-resumes-copy-cost-a-user-her-files.md) that a tester then found, since their user only appends to one file. A further 100 agreed after those fixes.
 
 ## Designs that lost
 

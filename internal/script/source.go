@@ -24,7 +24,9 @@ const otherLanguage = "a program in another language"
 var (
 	pythonShebang = regexp.MustCompile(`^#!.*(python|pypy|\buv\b)`)
 	shellShebang  = regexp.MustCompile(`^#!.*\b((ba|da|z|k|t?c)?sh|perl|Rscript|julia|node)\b`)
-	numbers       = regexp.MustCompile(`^[-+.,;\seE0-9]*[0-9][-+.,;\seE0-9]*$`)
+	// statement begins a line of no notebook, and of no data.
+	statement = regexp.MustCompile(`(?m)^[ \t]*(import \w|from [\w.]+ import |def \w+\(.*:\s*$|print\()`)
+	numbers   = regexp.MustCompile(`^[-+.,;\seE0-9]*[0-9][-+.,;\seE0-9]*$`)
 )
 
 // CheckSource refuses a file that is plainly no program. Python takes much data for expressions, and would succeed without doing anything.
@@ -45,12 +47,12 @@ func kindOf(path string, source []byte) string {
 	text, ending := bytes.TrimSpace(source), strings.ToLower(filepath.Ext(path))
 	isJSON := json.NewDecoder(bytes.NewReader(text)).Decode(&first) == nil && (first[0] == '{' || first[0] == '[')
 	switch {
-	case isJSON && bytes.Contains(first, []byte(`"cells"`)):
-		return notebook
-	case pythonShebang.Match(source):
-		return ""
 	case bytes.IndexByte(source, 0) >= 0:
 		return cmp.Or(otherKinds[ending], "a binary file, or text in UTF-16")
+	case pythonShebang.Match(source), statement.Match(source) && !bytes.Contains(source, []byte("\n```")):
+		return ""
+	case isJSON && bytes.Contains(first, []byte(`"cells"`)):
+		return notebook
 	case isJSON && len(first) == len(text), numbers.Match(text):
 		return cmp.Or(otherKinds[ending], "data")
 	case ending != ".py" && shellShebang.Match(source):

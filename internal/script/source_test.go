@@ -26,6 +26,11 @@ func TestOnlyAProgramIsPacked(t *testing.T) {
 		{"fit.py", "#!/bin/sh\n''''exec python \"$0\" #'''\nprint(1)", ""},
 		{"job.sh", "#!/usr/bin/env python3\nprint(1)", ""},
 		{"fit", "print(1)", ""},
+		{"fit", "#!/bin/sh\n'''exec' python \"$0\"\n' '''\nimport fit", ""},
+		{"fit", "#!/opt/node/bin/py3\nfrom fit import main", ""},
+		{"fit.py", "[\"cells\"]\nprint(1)", ""},
+		{"scan.r", "def scan():\r\n  pass", ""},
+		{"notes.qmd", "# Fit\n```{python}\nimport fit\n```", "is a document"},
 	} {
 		path := filepath.Join(t.TempDir(), c.name)
 		if err := os.WriteFile(path, []byte(c.source), 0o600); err != nil {

@@ -15,6 +15,9 @@ import reprise
         "open('lev' + 'els.json').read()",
         "open(pathlib.Path(__file__).with_name('lev' + 'els.json'), 'r+').read()",
         "[open('lev' + 'els.json', mode).close() for mode in 'ar']",
+        "os.rename('lev' + 'els.json', 'taken'), open('taken').read()",
+        "os.chmod('lev' + 'els.json', 0o600), open('lev' + 'els.json').read()",
+        "import sqlite3; sqlite3.connect('file:levels.json?mode=ro', uri=True)",
         "os.system('cat levels.json')",
         "import ctypes; ctypes.CDLL(None).read(ctypes.CDLL(None).open(b'levels.json', 0), bytes(9), 1)",
     ],
@@ -43,6 +46,8 @@ def test_inputs_modules_and_a_scripts_own_files_are_not_named(client, scripts):
         __import__("la" + "te")
         print("unread.csv", os.stat("unread.csv").st_size, file=open("log.txt", "a"))
         for name in "stale.csv", "new.csv": pathlib.Path(name).write_text("2")
+        os.rename("unread.csv", "unread.bak"), pathlib.Path("draft").write_text("2"), os.replace("draft", "unread.bak")
+        open("unread.bak").read()
         def read(name): return open(name).read()
         with multiprocessing.Pool(1) as pool: pool.map(read, ["given.csv", "alias.csv", "stale.csv", "new.csv"])
         client.devices(), crash()

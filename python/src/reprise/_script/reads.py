@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from urllib.parse import unquote, urlsplit
 
 from . import contents, host
 from .versions import looking, unwatched
@@ -15,10 +16,12 @@ from .versions import looking, unwatched
 _SINCE: dict[str, int] = host.SETTING.get("reads") or {}
 _LIBRARIES_FOLDER = re.compile(r"\..*|__pycache__|.*\.(egg|dist)-info")
 _PYTHON = (Path(sys.prefix), Path(sys.base_prefix))
+_MOVES = ("os.rename", "os.link")
+_EVENTS = {"open", "sqlite3.connect", "os.chmod", "os.chown", "os.utime", *_MOVES}
 
 _told: set[str] = set()
-_extended: set[str] = set()
-"""Has the earlier files that the script has opened to add to."""
+_extended: dict[str, str] = {}
+"""Has the first path of each earlier file that has new times, as the script has added to, moved or touched it."""
 _is_wanted = True
 
 
@@ -39,22 +42,41 @@ def _was_there(path: str) -> bool:
     return stat.S_ISREG(it.st_mode) and (is_earlier or path in _extended)
 
 
-def _audit(event: str, args: tuple[Any, ...]) -> None:
+def _whole(name: Any) -> str:
+    return os.path.abspath(os.fsdecode(name))  # noqa: PTH100
+
+
+def _opens(path: str, flags: int) -> None:
     global _is_wanted
-    if event not in ("open", "sqlite3.connect") or not _is_wanted or looking.is_on or isinstance(args[0], int):
+    if flags & (os.O_TRUNC | os.O_EXCL):
+        _extended.pop(path, None)
+    elif path in _told or not host.is_own(path) or not _was_there(path):
         return
-    flags = args[2] if event == "open" else os.O_RDWR
+    elif flags & os.O_WRONLY:
+        _extended.setdefault(path, path)
+    elif names := [*_names(_extended.get(path, path))]:
+        _told.add(path)
+        _is_wanted = host.tell("reads", body=names)["answer"]
+
+
+def _carries(source: str, target: str) -> None:
+    if _was_there(source):
+        _extended[target] = _extended.get(source, source)
+    else:
+        _extended.pop(target, None)
+
+
+def _audit(event: str, args: tuple[Any, ...]) -> None:
+    if event not in _EVENTS or not _is_wanted or looking.is_on or isinstance(args[0], int):
+        return
     with suppress(OSError, ValueError, TypeError, RuntimeError), unwatched():
-        path = os.path.abspath(os.fsdecode(args[0]))  # noqa: PTH100
-        if flags & (os.O_TRUNC | os.O_EXCL):
-            _extended.discard(path)
-        elif path in _told or not host.is_own(path) or not _was_there(path) or not (names := [*_names(path)]):
-            return
-        elif flags & os.O_WRONLY:
-            _extended.add(path)
+        if event == "open":
+            _opens(_whole(args[0]), args[2])
+        elif event == "sqlite3.connect":
+            name = os.fsdecode(args[0])
+            _opens(_whole(unquote(urlsplit(name).path) if name.startswith("file:") else name), os.O_RDWR)
         else:
-            _told.add(path)
-            _is_wanted = host.tell("reads", body=names)["answer"]
+            _carries(_whole(args[0]), _whole(args[event in _MOVES]))
 
 
 def install() -> None:

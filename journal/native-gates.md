@@ -9,7 +9,7 @@ A gate crosses three borders: the device's description, the circuit's text, and 
 | What does a description say? | The gate's name, `width` and number of `params` | Its definition: that is code in the vendor's package, for any angle. So researchers take classes and equivalences from there, as they would without Reprise. |
 | Which names does the text keep? | Those that a backend's devices list, as `NAME__N` | All names: that would change the requests of scripts that are already recorded. Asking for the target at each run would add a request to them. |
 | What is listed by name? | Only a gate that the device declares with a width | Any name in its target: providers were promised standard gates alone. |
-| Is a name enough? | No. The listing has the circuit's definition, and the Qiskit kit compares its matrix with the backend's gate. | Trusting names, as Qiskit does: a researcher's own `pulse` ran rightly before, and would then silently do something else. |
+| Is a name enough? | No. The listing has the circuit's definition, and the Qiskit kit compares its matrix with the backend's gate. If that has none, the definition runs. | Trusting names, as Qiskit does: a researcher's own `pulse` ran rightly before, and would then silently do something else. |
 | A gate with no definition | It is `opaque`, and other devices refuse it. | An empty definition, which a simulator would run as nothing |
 | A gate against its direction | The circuit is translated from the definitions. | Failing, since Qiskit cannot turn it round. Such circuits ran before. |
 

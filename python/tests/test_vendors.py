@@ -13,6 +13,7 @@ from qiskit_aer import AerSimulator
 from vendor import DEADLY_SHOTS, Link, Pulse
 
 from reprise.qiskit import Estimator, Sampler, get_backend
+from reprise.qiskit.needs import needs_of, placement
 
 
 @pytest.fixture(scope="module")
@@ -107,6 +108,29 @@ def test_a_gate_keeps_its_meaning_where_it_is_not_the_devices_own(vendor, client
     with pytest.raises(QiskitError):
         outcomes(chip, circuit_of((Gate("park", 2, []), 0, 1)))
     assert "pulse" not in AerSimulator.from_backend(chip).operation_names
+
+
+def test_a_defined_gate_keeps_its_meaning_where_the_devices_own_has_none(client, chip):
+    flip = QuantumCircuit(1, name="park")
+    flip.x(0)
+    assert outcomes(chip, circuit_of((flip.to_gate(), 0))) == {"01"}
+    with client.session("vendor/chip") as session:
+        assert session.run("gate park a { x a; } bit c; park $0; c = measure $0;", shots=9).counts == {"1": 9}
+
+
+def test_only_a_vendors_gate_asks_for_its_device_and_only_if_that_can_run_the_rest(client):
+    def unfit(circuit):
+        with (backend := get_backend(client=client))._exporting():
+            return placement([needs_of(circuit)], backend._devices)["unfit"]
+
+    namesake = QuantumCircuit(1, name="pulse")
+    namesake.sx(0)
+    assert unfit(circuit_of((namesake.to_gate(), 0))) == []
+    circuit = circuit_of((Pulse(0), 0))
+    assert "alpha/q0" in unfit(circuit)
+    with circuit.if_test((0, 1)):
+        circuit.sx(1)
+    assert unfit(circuit) == ["vendor/chip"]
 
 
 def test_mitigation_on_any_device_avoids_those_that_place_qubits(vendor, client):

@@ -73,11 +73,14 @@ class Natives:
 
 
 def _may_equal(gate: Gate, definition: QuantumCircuit) -> bool:
+    own, meant = _matrix(gate), _matrix(definition)
+    if own is None or meant is None:  # Both may be made of other gates of the device's.
+        return own is meant and gate.definition is not None
+    return bool(own.equiv(meant, rtol=0, atol=1e-9))
+
+
+def _matrix(of: Gate | QuantumCircuit) -> Operator | None:
     try:
-        own = Operator(gate)
-    except QiskitError:  # Its name is all that it means.
-        return True
-    try:
-        return bool(own.equiv(Operator(definition), rtol=0, atol=1e-9))
-    except QiskitError:  # The definition resets or waits.
-        return False
+        return Operator(of)
+    except QiskitError:
+        return None

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from qiskit import QuantumCircuit
-from qiskit.circuit import CircuitError
+from qiskit.circuit import CircuitError, Gate
 
 from .._wire import Json
 from ..queueing import Needs
@@ -25,7 +25,8 @@ def _names(circuit: QuantumCircuit) -> set[str]:
     names = set(counted & _LISTED)
     if compound := counted - GATES.keys() - {"barrier"}:
         for operation in (each.operation for each in circuit.data if each.name in compound):
-            if is_offered(operation):
+            is_homemade = type(operation) is Gate and operation.definition is not None
+            if is_offered(operation) and not is_homemade:
                 names.add(operation.name)
                 continue
             with suppress(CircuitError):  # A gate may have no definition while a loop's variable is unbound.
@@ -43,6 +44,7 @@ def placement(of_circuits: Iterable[Needs], devices: Sequence[Device]) -> Json:
     for each in of_circuits:
         qubits, gates = max(qubits, each["qubits"]), gates.union(each["gates"])
     needs: Needs = {"qubits": min(qubits, max(device.size for device in devices)), "gates": sorted(gates)}
-    if not any(device.has(needs) for device in devices):
-        needs["gates"] = []
+    for fewer in sorted(gates & _LISTED), []:
+        if not any(device.has(needs) for device in devices):
+            needs["gates"] = fewer
     return {"needs": needs, "unfit": [device.name for device in devices if not device.has(needs)]}

@@ -139,6 +139,7 @@ from, and *early trials* are the measurements behind it.
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
 | [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |
 | [kept-files](kept-files.md) | What a runner keeps of a script's folder, and how a status learns what the record lacks |
+| [editions](editions.md) | How a script that an earlier release began still resumes and reruns |
 | [saved-forms](saved-forms.md) | Giving back tuples, arrays and keys from a file of plain JSON |
 | [mapped-steps](mapped-steps.md) | Steps on several runners, by replaying the script |
 | [the-queue-for-its-users](the-queue-for-its-users.md) | What sessions ask of the queue, how a wait is explained, and how other shares are tried |

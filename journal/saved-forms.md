@@ -17,4 +17,4 @@ Subclasses such as `Counter`, and NumPy's single numbers, come back as the plain
 ## Results and emitted values
 
 These are JSON in the journal, which searches, programs and the Go client read. They keep no form, and the manual says so. But `{1: "a", "1": "b"}` lost an entry there, and is now refused.
-A job that an earlier release began does not refuse it, so that it still resumes and reruns.
+A job of the earlier [edition](editions.md) is only told.

@@ -19,4 +19,4 @@
 
 A final layout alone does not show routing: levels 2 and 3 also make one when they optimise swaps away, on any device. Such a circuit keeps its own qubits, and passes unless its backend has a coupling map. `test_qiskit_routing.py` has the tests.
 
-**Cost and limit.** Some routed circuits of those shapes were right, and are refused too, also when a script that ran one is rerun. A circuit that has lost its layout, as in OpenQASM text, is not checked.
+**Cost and limit.** Some routed circuits of those shapes were right, and are refused too. A script of the earlier [edition](../editions.md) is only told. A circuit that has lost its layout, as in OpenQASM text, is not checked.

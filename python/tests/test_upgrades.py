@@ -3,16 +3,16 @@
 import dataclasses
 import math
 import os
-import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
-from cluster import ROOT, events, eventually, granted
+from cluster import events, eventually, granted
 from programs import BELL
 from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter
+from releases import build, run, unpack
 
 import reprise
 from reprise.qiskit import Sampler, get_backend
@@ -20,20 +20,12 @@ from reprise.qiskit import Sampler, get_backend
 FIRST, SECOND, THIRD = "6c412bb", "ed40cd2", "09fbddb7"
 
 
-def run(*command: object, **options) -> str:
-    done = subprocess.run([str(word) for word in command], capture_output=True, text=True, timeout=600, **options)
-    assert done.returncode == 0, done.stderr
-    return done.stdout
-
-
 @pytest.fixture(scope="module")
 def releases(tmp_path_factory) -> Path:
     """A folder with each release's source."""
     folder = tmp_path_factory.mktemp("releases")
     for commit in (FIRST, SECOND, THIRD):
-        if subprocess.run(["git", "cat-file", "-e", commit], cwd=ROOT).returncode:
-            pytest.skip(f"this needs commit {commit}, from a clone with the whole history")
-        run("sh", "-ec", 'git archive --prefix "$0/" "$0" | tar -x -C "$1"', commit, folder, cwd=ROOT)
+        unpack(commit, folder)
     return folder
 
 
@@ -46,9 +38,7 @@ class Upgrade:
     def __call__(self, server: str, library: str, script: str) -> tuple[reprise.Client, list[str]]:
         """Runs a script on a release's cluster, and upgrades that. Returns a client, and the words printed."""
         source = self.releases / server
-        building = os.environ | {"CGO_ENABLED": "0"}
-        run("go", "build", "-trimpath", "-buildvcs=false", "-o", "reprise", "./cmd/reprise", cwd=source, env=building)
-        run(source / "reprise", "up", "--dir", self.folder, "--detach")
+        run(build(source), "up", "--dir", self.folder, "--detach")
         config = self.folder / "client.json"
         environment = {"PYTHONPATH": str(self.releases / library / "python/src"), "REPRISE_CONFIG": str(config)}
         preamble = f"import os, reprise\nclient, BELL = reprise.connect(), {BELL!r}\n"

@@ -12,6 +12,8 @@ from collections.abc import Iterable, Iterator
 from itertools import chain, groupby, repeat
 from typing import Any
 
+from ._script.edition import refuse
+
 # As MaxFormBytes in internal/script/record.
 _MAX_BYTES = 2000
 _PLAIN = (str, int, float, type(None))
@@ -63,9 +65,13 @@ def _form(value: Any) -> Any:
         return ["tuple", items] if isinstance(value, tuple) else ["list", items] if items else None
     if isinstance(value, array.array):
         return ["typed", value.typecode]
+    if isinstance(value, memoryview):
+        refuse(TypeError("only the numbers of a memoryview would be saved; save it by itself"))
+        return None
     check_bare(value)
     if value.dtype.kind not in "biufU":
-        raise TypeError(f"values of the type {value.dtype} would be saved as others; save their array by itself")
+        refuse(TypeError(f"values of the type {value.dtype} would be saved as others; save their array by itself"))
+        return None
     if not hasattr(value, "__len__"):  # NumPy's number equals Python's.
         return None
     return ["array", "U" if value.dtype.kind == "U" else value.dtype.str, -1 if value.size else value.shape]
@@ -78,10 +84,9 @@ def form_of(value: Any) -> str:
         return ""
     text = base64.b64encode(zlib.compress(json.dumps(form).encode(), 9)).decode()
     if len(text) > _MAX_BYTES:
-        raise ValueError(
-            "this value mixes too many tuples, arrays or keys that are not text with other things, "
-            "so they would be saved as lists and text; convert them, or save its pickle"
-        )
+        problem = "this value mixes too many tuples, arrays or keys that are not text with other things"
+        refuse(ValueError(f"{problem}, so they would be saved as lists and text; convert them, or save its pickle"))
+        return ""
     return text
 
 

@@ -4,10 +4,12 @@ from collections.abc import Sequence
 from dataclasses import asdict, dataclass
 from typing import Self
 
+from ._script.edition import adding
 from ._wire import Json
 
 
 @dataclass(frozen=True)
+@adding("width", "params")
 class NativeInstruction:
     """``name`` is as in Qiskit. No ``qubits`` means any. ``error`` is the probability that it goes wrong.
 

@@ -8,6 +8,7 @@ from enum import StrEnum
 from typing import Any, Self
 
 from . import _display
+from ._script.edition import adding
 from ._shapes import fill
 from ._wire import Json, decode_payload, enum_name, parse_duration, parse_time
 from .queueing import Needs, QueuePlace
@@ -77,6 +78,7 @@ class Members:
 
 
 @dataclass(frozen=True)
+@adding("faults_omitted", "warnings", "unconfirmed")
 class Status:
     """A job at one moment. ``waiting_for`` says what holds it up, such as the queue, a runner or a service."""
 

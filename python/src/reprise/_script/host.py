@@ -19,10 +19,9 @@ from typing import IO, Any
 from .._fork import PerProcess
 from .._wire import Json, encode_json
 from ..errors import ApiError, NotFound, RepriseError
+from .setting import SETTING as SETTING
 from .strands import MAIN, Strand, here
 
-SETTING: Json = json.loads(os.environ.get("REPRISE_SCRIPT", "{}"))
-"""Has the ``job``, its ``seed``, and whether this process only ``helps`` it. It is empty outside ``reprise run``."""
 JOB = int(SETTING["job"]["id"]) if SETTING else 0
 FORMAT: int = SETTING.get("format", 0)
 """That of the job's record. A job keeps the seeds and strands of the format in which it began."""

@@ -16,7 +16,7 @@ from qiskit.transpiler.preset_passmanagers.plugin import list_stage_plugins
 
 from .._amending import Tags, named_tags, texts_of
 from .._bookings import takes_commands
-from .._script import strands
+from .._script import edition, strands
 from .._wire import Json, Seconds, seconds_of
 from ..client import Client, SessionOptions, connect
 from ..errors import ApiError
@@ -255,7 +255,7 @@ class RepriseBackend(BackendV2):
         check_routing(circuit, lambda: self._description.coupling_map is not None)
 
     def _exporting(self) -> AbstractContextManager[None]:
-        return natives.offered({name for each in self._devices for name in each.gates})
+        return natives.offered(() if edition.IS_EARLIER else {name for each in self._devices for name in each.gates})
 
     def _tagged(self, tags: Tags) -> Self:
         if not (added := named_tags(tags)):

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
+from .._script import edition
 from .._wire import Json
 from ..outcomes import Outcome
 from .errors import CannotRun
@@ -45,12 +46,14 @@ class Readout:
             signs = self._signs([qubits])
             scale, error = self._tally.means(signs).item(), self._tally.variances(signs)[0].item() ** 0.5
             if abs(scale) <= _SIGNIFICANT * error:
-                warnings.warn(
+                problem = (
                     f"the readout of qubits {list(qubits)} on {self.device} keeps {scale:.3f} ± {error:.3f} of their "
-                    "signal, too little to correct, so the estimates that need them are NaN; use the job's reanalyse, "
-                    "with a calibration of more shots or with measure_mitigation=False",
-                    stacklevel=2,
+                    "signal, too little to correct"
                 )
+                advice = "use the job's reanalyse, with a calibration of more shots or with measure_mitigation=False"
+                if edition.IS_EARLIER:
+                    raise CannotRun(f"{problem}; {advice}")
+                warnings.warn(f"{problem}, so the estimates that need them are NaN; {advice}", stacklevel=2)
                 return math.nan
             self._scales[qubits] = scale
         return self._scales[qubits]

@@ -10,6 +10,7 @@ from qiskit.providers import BackendV2, JobError, JobStatus, JobV1
 from qiskit.result import Result
 from qiskit.result.models import ExperimentResult, ExperimentResultData
 
+from .._script import edition
 from .._wire import Json
 from ..errors import JobEnded
 from ..outcomes import Outcome, bits_of, provenance
@@ -27,7 +28,8 @@ def _is_or_names(status: JobStatus, other: object) -> Any:
 
 # IBM's jobs give a status as its name, and Qiskit's as a member, which programs compare with `is`. Only the member
 # itself can pass both tests. It hashes as its name already (journal/bugs/a-status-did-not-equal-its-name.md).
-JobStatus.__eq__ = _is_or_names
+if not edition.IS_EARLIER:
+    JobStatus.__eq__ = _is_or_names
 
 
 class RepriseJob(JobV1):

@@ -21,6 +21,7 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobError, JobStatus
 
 from .._amending import Tags
+from .._script import edition
 from .._wire import Deadline, Json
 from ..outcomes import Outcome
 from ..session import Command, Session
@@ -274,9 +275,8 @@ class Estimator(_Primitive, BaseEstimatorV2):
         with self.backend._exporting():
             planned = (self._plan(planner, n, pub) for n, pub in enumerate(coerced))
             plans, commands, metadata = _gathered(planned, self.backend)
-        backend = self.backend
-        if planner.mitigates and not all(plan["physical"] for plan in plans):
-            backend = self._for_unplaced()
+        is_unplaced = planner.mitigates and not all(plan["physical"] for plan in plans)
+        backend = (is_unplaced and self._for_unplaced()) or self.backend
         backends = backend._spread(self.devices, move=not planner.mitigates)
         if "twirls" in plans[0]:
             hands = dealt_by_point(commands, len(backends), [plan["twirls"] for plan in plans])
@@ -292,18 +292,17 @@ class Estimator(_Primitive, BaseEstimatorV2):
         job._calibration = self._calibration
         return job
 
-    def _for_unplaced(self) -> RepriseBackend:
+    def _for_unplaced(self) -> RepriseBackend | None:
         """The backend on which circuits without a layout can be mitigated."""
         if not self.backend._may_place_qubits():
             return self.backend
-        if backend := self.backend._without_placing(self.devices if isinstance(self.devices, Sequence) else ()):
-            return backend
-        problem = "a circuit has no layout, so mitigation's circuits could get different qubits"
-        raise CannotRun(f"{problem}; transpile it for one device, or with an initial_layout")
+        named = self.devices if isinstance(self.devices, Sequence) else ()
+        return None if edition.IS_EARLIER else self.backend._without_placing(named)
 
     def _plan(self, planner: Planner, n: int, pub: EstimatorPub) -> _Planned:
-        if planner.mitigates and pub.circuit.layout is None:
-            self._for_unplaced()  # A refusal comes before the work of planning.
+        if planner.mitigates and pub.circuit.layout is None and not self._for_unplaced():
+            problem = f"circuit {pub.circuit.name!r} has no layout, so mitigation's circuits could get different qubits"
+            raise CannotRun(f"{problem}; transpile it for one device, or with an initial_layout")
         plan, commands = planner.plan(n, pub)
         if planner.allows_routing and "twirls" in plan and self.backend._may_move_qubits(pub.circuit):
             plan["routed"] = True

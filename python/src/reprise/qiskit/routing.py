@@ -6,6 +6,7 @@ from itertools import dropwhile
 from qiskit import QuantumCircuit
 from qiskit.circuit import CircuitInstruction, Clbit, Qubit
 
+from .._script.edition import refuse
 from .binding import instructions_of
 from .errors import CannotRun
 
@@ -28,7 +29,7 @@ def check_routing(circuit: QuantumCircuit, is_coupled: Callable[[], bool]) -> No
         advice = "put a barrier between them, or use two bits, and transpile it again"
     else:
         return
-    raise CannotRun(f"circuit {circuit.name!r} was routed, and Qiskit's routing {problem}; {advice}")
+    refuse(CannotRun(f"circuit {circuit.name!r} was routed, and Qiskit's routing {problem}; {advice}"))
 
 
 def _blocks(instruction: CircuitInstruction) -> tuple[QuantumCircuit, ...]:

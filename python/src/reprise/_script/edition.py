@@ -1,0 +1,34 @@
+"""Keeps the client as it was for a job that began with an earlier one. See Edition in internal/script/record.
+
+A script goes on from its record only if it is refused, shown and sent just what it was at first.
+"""
+
+from collections.abc import Callable
+from dataclasses import InitVar
+from typing import TypeVar
+
+from .setting import SETTING
+
+T = TypeVar("T", bound=type)
+
+IS_EARLIER = SETTING.get("edition") == 0
+
+
+def refuse(error: Exception) -> None:
+    """Raises for something that the earlier edition took. A job of that edition goes on, and its output tells."""
+    if not IS_EARLIER:
+        raise error
+    from . import host  # It needs the views, which need this.
+
+    host.tell("remark", name=f"a job of this release would be refused at {host.line()}: {error.args[0]}")
+
+
+def adding(*names: str) -> Callable[[T], T]:
+    """Goes below ``@dataclass``. In the earlier edition, those fields keep their defaults and are never listed."""
+
+    def without(kind: T) -> T:
+        if IS_EARLIER:
+            kind.__annotations__.update(dict.fromkeys(names, InitVar))
+        return kind
+
+    return without

@@ -1,0 +1,134 @@
+"""A script's job keeps the client that it began with, whichever release starts the script again."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+from cluster import NODES, PATIENCE_S, ROOT, Cluster, Provider, Runner, eventually
+from releases import build, unpack
+from script_runs import PRELUDE, printed
+
+LAST_RELEASE = "794c98bf"
+
+# Each line of output depends on something that has changed since.
+CHANGED = """
+import dataclasses, numpy as np
+from qiskit import QuantumCircuit, transpile
+from qiskit.transpiler import CouplingMap
+from reprise.qiskit import Estimator, Sampler, get_backend
+from vendor import DEADLY_SHOTS, Pulse
+
+def attempt(name, act):
+    try:
+        print(name, act())
+    except Exception as error:
+        print(name, "raised", error)
+
+anywhere, chip = get_backend(), get_backend("vendor/chip")
+ring = QuantumCircuit(3, 1, name="ring")
+ring.cx([0, 1, 2], [1, 2, 0]), ring.measure([0, 1], [0, 0])
+routed = transpile(ring, coupling_map=CouplingMap.from_line(3), optimization_level=1)
+attempt("routed", lambda: Sampler(anywhere).run([routed], shots=9).result()[0].data.c.get_counts())
+
+pulsed = QuantumCircuit(1, 1)
+pulsed.append(Pulse(0), [0]), pulsed.measure(0, 0)
+with chip.session() as held:
+    job = held.run(transpile(pulsed, chip), shots=9)
+    print("own gates", job.result().get_counts(), sorted(chip.operation_names))
+print("status", job.status() == "DONE")
+print("fields", client.describe("vendor/chip").instructions[0], *dataclasses.asdict(job.batch.session.job.status()))
+
+flipped, twirls = QuantumCircuit(3, name="flipped"), {"num_randomizations": 8, "shots_per_randomization": DEADLY_SHOTS}
+flipped.x(range(3))
+options = {"twirling": twirls, "resilience": {"measure_noise_learning": twirls}, "resilience_level": 1}
+attempt("unplaced", lambda: Estimator(anywhere, options).run([(flipped, "IIZ")]).result()[0].data.evs)
+placed = transpile(flipped, chip, initial_layout=[0, 1, 2])
+attempt("dead", lambda: Estimator(chip, options | {"seed_estimator": 1}).run([(placed, "ZII")]).result()[0].data.evs)
+
+attempt("emit", lambda: reprise.emit("keys", {1: 1, "1": 2}))
+attempt("objects", lambda: reprise.save("objects", [np.array([1, None])]))
+attempt("view", lambda: reprise.save("view", [memoryview(b"a")]))
+attempt("mixed", lambda: reprise.save("mixed", [() if n else [] for n in np.random.randint(2, size=50_000)]))
+print("map", reprise.map(abs, [-1, -2], shares=1), reprise.now() > 0)
+"""
+
+
+@pytest.fixture(scope="module")
+def last_release(tmp_path_factory):
+    return build(unpack(LAST_RELEASE, tmp_path_factory.mktemp("release")))
+
+
+@pytest.fixture(scope="module")
+def grid(binary, last_release, tmp_path_factory):
+    """Has been upgraded, and not finalized."""
+    grid = Cluster(last_release, tmp_path_factory.mktemp("upgraded") / "grid", runners=1)
+    grid.binary = binary
+    grid.environment["PATH"] = f"{binary.parent}{os.pathsep}{os.environ['PATH']}"
+    with grid.killed(*NODES):
+        pass
+    provider = Provider(grid, "vendor", tmp_path_factory.mktemp("vendor"))
+    try:
+        provider.await_up()
+        yield grid
+    finally:
+        provider.stop()
+        grid.stop()
+
+
+@pytest.fixture
+def command(grid, tmp_path):
+    """Returns the lines that a command has printed, and its report."""
+    (folder := tmp_path / "work").mkdir()
+    shutil.copy(ROOT / "python/tests/vendor.py", folder)
+
+    def command(binary, *arguments, ending=None):
+        if ending is not None:
+            (folder / "main.py").write_text(PRELUDE + CHANGED + ending)
+        environment = grid.environment | {"NOTES": str(tmp_path), "XDG_CACHE_HOME": str(grid.folder)}
+        line = [binary, *map(str, arguments), "--json"]
+        done = subprocess.run(line, cwd=folder, env=environment, capture_output=True, text=True, timeout=3 * PATIENCE_S)
+        *lines, last = done.stdout.splitlines() or [done.stderr]
+        return lines, json.loads(last) | {"stderr": done.stderr}
+
+    return command
+
+
+def test_what_the_last_release_recorded_resumes_reruns_and_continues(grid, binary, last_release, command):
+    python = "--python", sys.executable
+    ending = "crash()\nprint(anywhere.run(routed).result().success)"
+    first, report = command(last_release, "run", "main.py", *python, ending=ending)
+    assert "signal 9" in report["error"], report
+    lines, report = command(binary, "run", "--resume", job := report["job"], *python)
+    assert (report["state"], lines) == ("succeeded", [*first, "True"]), report
+    assert "circuit 'ring' was routed" in report["stderr"]
+    for release in binary, last_release:
+        _, report = command(release, "rerun", job, *python)
+        assert (report["state"], report.get("differs") or None) == ("succeeded", None), report
+    _, report = command(binary, "rerun", job, "--continue", *python)
+    assert printed(grid.operator, report["job"]) == lines
+    assert all(each.borrowed_job for each in grid.operator.job(report["job"]).commands())
+
+    latest, report = command(binary, "run", "main.py", *python, ending="")
+    assert [new == old for new, old in zip(latest, first, strict=True)] == [False] * 10 + [True], report
+
+
+def test_a_job_goes_back_to_the_last_releases_runner_until_the_switch(grid, binary, last_release, command):
+    ending = "import time\nif time.time() < reprise.now(): reprise.save('begun', 1), time.sleep(600)"
+    _, report = command(binary, "submit", "main.py", "--await-runner", ending=ending)
+    job = grid.operator.job(report["job"])
+    with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
+        eventually(lambda: job.status().state == "running" and "begun" in job.outputs)
+    grid.binary = last_release
+    with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
+        grid.binary = binary
+        job.result(3 * PATIENCE_S)
+    assert "status False" in printed(grid.operator, job.id)
+
+    with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
+        finalize = [binary, "cluster", "finalize"]  # It is refused until the runner has been heard from.
+        eventually(lambda: subprocess.run(finalize, env=grid.environment, capture_output=True).returncode == 0)
+        _, report = command(binary, "submit", "main.py", "--await-runner", ending="")
+        assert "status True" in printed(grid.operator, report["job"])

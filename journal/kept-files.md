@@ -18,7 +18,7 @@ Only the last was built. The host lists the folder once all processes are gone, 
 A file counts as changed if its hash is not that of the input or module with its name. Every start on a runner has a new folder, so only the last start's files are kept.
 A rerun lists its own folder in the same way, and compares the files that the job has. A file with a time in it therefore differs, as a printed time does.
 
-- Links are named and not followed, as are hard links from outside the folder.
+- Links are named and not followed, as are hard links from outside the folder. Without a sandbox, the folder itself may have become one.
 - A hole costs the script no memory, and the host as much hashing as data. So the files may together be no larger than `--memory`.
 - Credentials are told by name, and by `PRIVATE KEY-----` in the first 4 KiB. That is a guess, so such a file is named, and `save` overrules it. To leave out all hidden files would break Zarr's stores.
 - An explicit save stands, since the script chose that moment or that value.

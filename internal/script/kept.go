@@ -57,6 +57,9 @@ func (h *host) keepFiles(ctx context.Context, given []record.File, working strin
 	if h.options.Hosted.Isolation != nil && root == nil {
 		return nil, nil
 	} else if root == nil {
+		if _, err := os.Readlink(working); err == nil {
+			return []record.Unkept{{Name: ".", Why: isLink}}, nil
+		}
 		if root, err = os.OpenRoot(working); err != nil {
 			return []record.Unkept{{Name: ".", Why: reasonOf(err)}}, nil
 		}

@@ -22,12 +22,15 @@ import (
 // maxLeftovers bounds the entries that are looked at in all of a script's folders.
 const maxLeftovers = 10 * record.MaxOutputs
 
-const maybeCredential = "it may hold a credential; `reprise.save` keeps it all the same"
+const (
+	isLink          = "it is a link"
+	maybeCredential = "it may hold a credential; `reprise.save` keeps it all the same"
+)
 
 var (
 	// credentials matches the names of files and folders in which programs keep those.
-	credentials = regexp.MustCompile(`(?i)^(\.(ssh|aws|azure|gnupg|kube|docker|config|qiskit|reprise|git|netrc|pypirc|npmrc|pgpass|git-credentials|env\..*)|` +
-		`\.?(credentials?|secrets?|token)(\.(json|toml|ya?ml|ini|txt))?|.*\.(env|pem|key|p12|token)|id_(rsa|dsa|ecdsa|ed25519)|client\.json|qiskit-ibm\.json)$`)
+	credentials = regexp.MustCompile(`(?i)^(\.(ssh|aws|azure|gnupg|kube|docker|config|qiskit|reprise|git|netrc|pypirc|npmrc|pgpass|boto|s3cfg|dwave|git-credentials|env\..*)|` +
+		`\.?(credentials?|secrets?|token|api[-_]?keys?)(\.(json|toml|ya?ml|ini|txt))?|.*\.(env|pem|key|p12|token)|id_(rsa|dsa|ecdsa|ed25519)|client\.json|qiskit-ibm\.json)$`)
 	// environmentMarks lie at the top of a Python environment.
 	environmentMarks = []string{"pyvenv.cfg", "conda-meta"}
 )
@@ -98,7 +101,7 @@ func (l *leftovers) add(name string) {
 		l.leave(name, reasonOf(err))
 	case path.Base(name) == bytecodeFolder, found.Mode()&fs.ModeSymlink != 0 && isGiven: // A large input is linked.
 	case found.Mode()&fs.ModeSymlink != 0:
-		l.leave(name, "it is a link")
+		l.leave(name, isLink)
 	case !found.IsDir() && !found.Mode().IsRegular():
 		l.leave(name, "it is not a plain file")
 	case !isGiven && (len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl)):

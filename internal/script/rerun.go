@@ -9,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
+	"github.com/reprise-grid/reprise/internal/script/workspace"
 )
 
 // RerunOptions say what to run against a record.
@@ -65,7 +66,7 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	if err != nil {
 		return Outcome{}, err
 	}
-	defer os.RemoveAll(folder)
+	defer workspace.RemoveAll(folder) //nolint:errcheck // It is a temporary one.
 	b, err := o.bundle(r)
 	if err == nil && o.Outputs != "" {
 		err = os.Mkdir(o.Outputs, 0o777)

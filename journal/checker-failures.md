@@ -26,7 +26,7 @@ If the window is over by then, the grid logs no release at all. The earlier sear
 About three such turns would make the missing 1.07 s. No rule changed.
 
 The checker now reads the cells' releases too. It cannot always tell whether one took a second, since only the grid's records of earlier and later requests bound that.
-The first port excused every doubtful refund, which was 10 s of those 158, and so far looser than before. Now a shortfall must be a sum of doubtful refunds to the nanosecond: with 30 in doubt, 1.07 s is refused. A refund that is surely owed is now demanded.
+The first port excused every doubtful refund, which was 10 s of those 158, and so far looser than before. Now a shortfall must be a sum of at most five doubtful refunds, to the nanosecond. [Any number of them](loosened-checks.md#since-794c98bf) could excuse most amounts. A refund that is surely owed is now demanded.
 
 What remains: a researcher cannot work out such a refund from the log either. Logging it would be a new replayed record.
 

@@ -35,25 +35,16 @@ Markers, the control lane and digests are on no route. So with a round trip R an
 
 A client adds R. The last column is one run of `corvane --scale 0.1 --lanes 2 --journals 5 --replicas 5 --round-trip 40ms --floor` on four cores.
 
-A class's visits follow from [its shape](../workloads/FORMAT.md) and its number of parts. A message inside a part makes no visit.
-
-| Class | Visits after the first |
-|---|---|
-| Linked | The service's lane, and its own again |
-| `pipeline` in parts | Each further part |
-| `loop` in parts | F times a random part, and the first |
-| `sweep` in parts | F branches: a random part, and the first. The last to end counts. |
-| `wide` in parts | F branches: two random parts. The last to end counts. |
-
+A chain draws its processes by [its class's shape](../workloads/FORMAT.md), and makes a visit wherever the next lies in another part. A linked class first visits the service's lane, and its own again. Of several branches, the last to end counts.
 Branches that go to one lane together share an entry. *Inside* puts all parts and the service in one lane. *Across* puts the service in another, and deals the parts to the lanes in turn.
-Each chain draws its source (device or client), its size and whether it is noisy as the workload does, so a class's p99 has the same mix. Links use TLS, and are open beforehand.
+Each chain draws its source (device or client), its size and whether it is noisy as the workload does, so a class's p99 has the same mix. Later visits carry the class's messages, and a reply is empty. Links use TLS, and are open beforehand.
 
 ## What is left out
 
 Each of these lowers the floor, and so makes a target that rests on it harder.
 
 - The beat, offers' gaps, all computing, and the queues that the load makes inside Reprise.
-- [Couriers and feeders](separate-machines.md#a-leader-sent-each-byte-seven-times), which add half a round trip to a visit in a heavy lane, and copies that may not run ahead: those of a worker with few shards, or of a lane with one voter.
+- [Couriers and feeders](separate-machines.md#a-leader-sent-each-byte-seven-times), which add half a round trip to a visit in a heavy lane, and copies that may not run ahead: those of a worker with under half of a lane's shards, or of a lane with one voter.
 - Growing a file: the chain's log is written once beforehand.
 - The generator's lateness. A chain's clock starts when it is sent, and a route's when it is due.
 - Chains that never end, which are counted as `lost`. The layout is copied before the load, and follows no later move or death.
@@ -72,3 +63,31 @@ And with `--round-trip`, the proxies run in the generator's process, as the clus
 | Always on | `corvane`'s six shapes at 20 chains a second each make up to 1,000 syncs a second with five replicas, on the disks under test. |
 
 A p99 from 20 chains a second rests on 5 chains after 25 s, so compare long runs or several.
+
+## Second reading
+
+A second reader (a model), who wrote none of the floor, followed each row of the derivation in the code of `794c98bf`.
+
+**The chain has the hops, quorums and syncs of that release's route in a light lane, and no more.** It has fewer than a heavy lane's, or that of a lane on more than six workers, as listed above. Those hops spare a leader's link, and no machine forces them on a route, so they stay out.
+
+Three things were wrong, and were mended before any tuning.
+
+| What was wrong | Effect on the floor |
+|---|---|
+| A pipeline visited every part, also those that hold no stage. | Too high, if its memory had split it |
+| Other shapes drew parts at random. With two parts, a job may have all its odd processes in the second, so that every hop crosses. | Too low |
+| Every visit carried the whole input, and all three copies sent it back. | Too high for large results on a capped link |
+
+As a check from outside, a thin workload ran once on `794c98bf` and once beside the floor, with `--lanes 2 --journals 5 --replicas 5 --round-trip 100ms`, on two crowded cores. Cells are medians, in ms.
+
+| Class | Route of `794c98bf` | Floor, stopped | Floor, beside the load | Route in that run |
+|---|---|---|---|---|
+| Stream | 252 | 211 | 379 | 379 |
+| Linked loop, inside or across | 506 | 423 or 532 | 746 or 947 | 816 |
+| Wide job in parts | 630 | 527 | 901 | 892 |
+
+So mind these when a target rests on the floor.
+
+- **Use the stopped floor, and report both.** On full cores the other is as slow as the route, so any route would be within 1.5 times it.
+- The worst shape is always across lanes, though one call in L stays inside. That raises a linked class's floor a little, most with two lanes.
+- It copies the run's replicas, lanes and parts. To split jobs further would raise it, so compare floors only of like layouts.

@@ -2,6 +2,8 @@
 
 A second reader (a model), who wrote none of these changes, compared each with the check before it. The outside checker and the ported cases were read, and not run.
 
+## Through 794c98bf
+
 | Change | Verdict | Why |
 |---|---|---|
 | Containment excuses jobs that met the grid's room (`fe488d34`) | **Still looser** | [No bounded room](bugs/full-room-passes-a-fault-on.md) can pass the old test. But the excuse is wider than that proof: it also covers a job that is refused alike in both runs. |
@@ -36,5 +38,58 @@ A second reader (a model), who wrote none of these changes, compared each with t
 | Growth goes by the version that workers have saved (`fee84017`) | The old was wrong | A worker that is up may not have saved the return. One that saved it and stopped now counts, and `TestWorkersThatFailJustAsALaneGrowsDoNotLetItFork` covers that. |
 | Any topology counts as saved only once the disk has it (`094fe188`) | Stricter | It was demanded only of one with a return. |
 | Scripts that change a file twice must stop, and then agree in a new folder (`ee314893`) | **Still looser** | Thirteen of those were marked to fail. Two lost their second crash. The differential test no longer resets its files, but accepts such a stop. |
+| `TestAnAbsenceOutlastsOneWipedWitness` demanded service after a power cut (`c8fc989c`) | Looser, by a rule | A restarted witness may be an old copy, so beside a wiped one it can hide an absence's end. `TestTwoRolledBackWitnessesCostNoEntry` has that run, and [no rule passes both](limits.md#the-end-of-an-absence). |
+| The crash trials allow a failed script's last angle one more run (`b9609a3a`) | The old was wrong | The script did ask for that evaluation, and failed before it could print it. If the optimiser had had the angle before, a right run failed. A second run of any other command still fails. |
+| A resume that saves other bytes no longer warns (`206f5a15`) | The old was wrong | The warning said that the job kept the earlier bytes, which was the bug. It now keeps the last, as `test_the_last_save_counts_however_often_an_earlier_start_saved` demands. |
+| A booking of 4 s became one of 40 (`c032c7a3`) | As strict | The command grew with it, and is still 0.3 s too long for the rest. |
+| Short commands in `test_outcomes.py` have windows of 60 s, not 2 (`e6089dc8`) | The old was wrong | With 2 s, all 26 cases passed on two cores, and one failed beside four busy loops. Its device gives 30 shots however many are asked for, so the second try of a cut-off command made 56. Those that test a window's end keep 2 s. |
 
 The other changes to tests from `d146af46` through `6da0882e` add checks, or move a set-up into a function.
+
+## Since 794c98bf
+
+A check is **looser by a rule** if a rule that was chosen on purpose fails the old one. What was looser without need is **restored**.
+
+### Serving after faults
+
+The rule is [to wait after a majority has been down, and to serve while only a minority ever is](saved-before-serving.md).
+
+| Change | Verdict | Why |
+|---|---|---|
+| One play tested the promise for minorities, and only on shared machines, one host or three zones | **Too narrow** | `minority_test.go` now draws turns of crashes, stalls and cuts. At first 19 of 240 runs [left a lane waiting](bugs/a-returned-replica-stayed-shunned.md): with workers on machines of their own, or two zones of five down. |
+| Power cuts beside a dead machine or spare must wait: in the replicas' tests, the simulator, `gone-then-restart`, and the test of revocations | Looser by a rule | Each demands the wait, advice that names the right nodes, and service with every entry after the command. A restart of the journal nodes alone must still serve unaided. |
+| The same with a wiped disk and half gone must ask for `--accept-loss` | Looser by a rule | No witness can be believed then. It must serve once the dead return. |
+| Three tests of dead drained nodes became one, which demands the wait | Looser by a rule | [The other run forks](limits.md#spares-that-are-down). The test of that fork no longer skips even lanes. |
+| `TestAbsenceOutlivesAWitness` moved its workers to machines of their own | Partly **restored** | Its wiped witness on one host still passes, and is back. Its dead one leaves two witnesses, whose absence could not end. |
+| The absence that cannot end needs two dead witnesses, not one | Stricter | The old play must now serve. |
+| The guard's model restarts any number of witnesses | Stricter | Two planted bugs replace one. |
+| Five tests of the conditions on growth, and of what workers save, are gone | Looser by a rule | A start no longer rests on those. The test that a growth forks no lane gives the workers less to go on. |
+| A drain no longer waits for one replica of several that falls silent with files | Looser by a rule | That wait ended when the command was repeated. A replica that stays has the files, and a sole one is now held for good. |
+
+### The rest
+
+| Change | Verdict | Why |
+|---|---|---|
+| The rolling upgrade excused refunds in every phase, and only logged waits | **Restored** | Until the first kill it allows no fault, and without kills no route may wait a second. After kills, a refund of any length is still excused. It passed, with 142 ms at most. |
+| The lineages' two pinned seeds drew other plays under semantics 6 | **Restored** | They run under 5, and log the same lines as in the release. The simulator's and the horizon's pinned seeds were not compared. |
+| Twenty-five scripts no longer resumed in a copy of their first files | **Restored** | That went with their stops. All 47 now do, and pass. |
+| The manual no longer said that jobs and later windows outlast an upgrade's stop | **Restored** | The tests never ceased to demand it. |
+| The outside checker excused a shortfall that was any sum of up to 40 doubtful refunds | **Restored**, nearly | Sums of 30 refunds of 0.15 to 0.5 s matched 10% of random amounts, and of 40, 62%. At most five of 40 now count, which matched 1 amount of 2,000. |
+| It excuses one `outcome_unknown` for each kill of the agent, and plants errors in accounts that it judges exactly | The old was wrong | The manual allows that outcome. The log must have it, and an unfounded one is planted. |
+| The case of a long record has 1,000 s, not 150 | As strict | It tests memory, and a timeout gave no verdict. The script must now succeed. |
+| [Seven cases](experiments/ported-flag-file-cases.patch) and two tests keep their flags outside the script's folder | Looser by a rule | A resume begins with the first files. One of those cases no longer goes on from its own checkpoint, so its check of the output says less. |
+| Two tests of others' rows pass `--in-place`, and the test of a merged log is gone | Looser by a rule | The same rule. A file that the user has changed must now stay, and the command fail. |
+| Scripts may no longer stop for a doubled file | Stricter | |
+| [Five cases](experiments/ported-helper-cases.patch) and two tests pass `anywhere=True` | As strict | They get the helpers that they had, and another test demands none without it. |
+| Counts of a continuation's commands leave out borrowed ones | As strict | Those were not listed before, and are now counted too. |
+| [The case of an upgrade](experiments/ported-upgrade-case.patch), and the test of the next semantics, roll | As strict | The case also fails on any fault or a wait of a second. The tests of releases keep the full stop. |
+| Devices must wait while every clock is a year ahead | Looser by a rule | That is the same run as a pause of all virtual machines. Two rows demand results while only some are ahead. |
+| A late dependent is marked, and need not list its array's first fault | Looser by a rule | A new test demands that a search finds it. But `whatif` now excuses every marked job, even for a fault that never reached its sources. |
+| A leaver's plain token and waiting job are refused | Stricter | No project pays instead. |
+| A worker that was never heard is a warning, and not a listed node | As strict | The test was marked to fail, and now demands that worker alone. |
+| The generator times a start to its acceptance, and no longer to the old job's finish too | Looser by a rule | That is the format's measure, and no start may wait for another call. No wait now shows a slow finish. Time an earlier release with this generator before comparing. |
+| It picks a message's job when the message is due | Looser by a rule | The load no longer slows with the cluster. But beyond a session's 64 MiB of backlog, a message that was timed as late may now be rightly rejected, and have no wait. |
+| The benchmark's fourth check looks at one job, and at one device's gaps | As strict | The conditions are the same, and a test compares the old with the new. |
+| `scripts/test` runs in halves, and `scripts/portable` side by side | As strict | With stand-ins for `go` and Python, on 2 and 32 cores, a failure in each part failed the whole. Each package is listed once. |
+
+The other changes to tests add checks, remove marks, or move a set-up into a function.

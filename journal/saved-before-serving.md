@@ -21,7 +21,7 @@ While only a minority is ever down at once, a lane serves unaided. After a major
 1. **A witness of an absence counts only if it has been running since that opened.** A census needs all but one of them. The leader opens another absence within about 4 s of a witness's restart.
 2. **When half of a lane starts together, it hears every journal node that its files name,** drained or not, unless that is removed or declared lost.
 3. **A word of a loss waits for half of the workers that ran as witnesses:** at least two, and at most three. It then gives the others 2 s.
-4. **No absence opens unless two witnesses would outlast any minority of the voters' machines, and any one zone.** It takes more than three if it must, and if there are any.
+4. **No absence opens unless two witnesses would outlast any minority of the voters,** with their machines, with their zones, or with as many workers, if those are a minority too. It takes more than three if it must, and if there are any.
 
 The first deleted the count of wiped and restarted witnesses. The second deleted the workers' record of resumed nodes, their vote on drained ones, and the conditions on growth.
 
@@ -37,8 +37,11 @@ The first deleted the count of wiped and restarted witnesses. The second deleted
 | | All witnesses, or most | The lost machines take theirs along. Only three are sure to lie outside a zone. |
 | Ending an absence | One witness ends it, and a census needs all to have run on | Safe, and on three machines it would keep both the stand-in and a process's restart. But the last release believes a restarted witness, so beside it one machine's image would lose entries. Not built. |
 | | Open none unless it can end without any one machine | Five machines still stop, if two die as another returns. |
+| Which witnesses may fail | Those on voters' machines, or in one zone | **We built this first.** A worker with a machine of its own was taken never to fail, and so were two zones of five. 19 of 240 generated runs stalled. |
+| | One for each voter that may fail | Two workers could never witness an absence, though no job runs with one. |
+| | A minority of the workers that run | A journal node forgets a worker after two minutes' silence, so a long partition would stall as before. It counts every witness that it has ever heard, until that is drained or removed. |
 
-On one host, as under `reprise up`, no machine fails alone. There one witness is taken to fail with each voter, unless the witnesses are all the workers, of which two must run anyway.
+On one host, as under `reprise up`, no machine fails alone, so only the minority of the workers counts.
 
 ## What it costs
 
@@ -50,9 +53,13 @@ On one host, as under `reprise up`, no machine fails alone. There one witness is
 | Four or six replicas lose a machine in a power cut, in a cluster with more journal nodes | Unaided | `cluster lost`, if it was no replica of some lane |
 | Of three machines with all the workers, one is dead and a journal node restarts | Unaided | `cluster lost` |
 | Of five such machines, two are dead and a journal node restarts | Unaided | `cluster lost` |
-| Of three such machines, one returns as another dies | `cluster lost` | Unaided |
+| Of three replicas and three workers, one of each is dead, and a journal node restarts | Unaided | `cluster lost` |
+| Of five replicas and five workers, two of each are dead, and a journal node restarts | Unaided | `cluster lost` |
+| Three or more workers share two other machines, one replica of three is dead, and a journal node restarts | Unaided | `cluster lost` |
+| In any of those five layouts, what was away returns as another minority dies | `cluster lost` | Unaided |
 
-Two witnesses on machines of their own, in no replica's zone, keep the last three rows unaided.
+In those restarts a majority is down, and `may-stop` refuses them. They stay unaided if the workers that are left are on three machines, or four for five replicas, and no minority of the zones has all of those but one.
+Five replicas need no absence to restart beside one dead machine.
 
 ## Beside the last release
 
@@ -71,4 +78,4 @@ The simulator's runs that cut the power beside a dead or replaced machine demand
 
 - Witnesses save mere progress every 5 s, and may all have old or empty disks. So [a false word of a loss](limits.md#a-false-word-of-a-loss) can still cost entries.
 - If fewer than half of the witnesses can be started, even with empty folders, only `--accept-loss` is left.
-- An absence still cannot end if a replica and all its witnesses but one fail as the absent one returns. The lane names the command.
+- An absence still cannot end if a replica and all its witnesses but one fail as the absent one returns. That takes half of the workers that are witnesses, who in a large cluster are few of all. The lane names the command.

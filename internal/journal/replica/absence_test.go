@@ -179,7 +179,7 @@ func TestAnAbsenceOutlivesAWipedWitnessOnOneHost(t *testing.T) {
 func TestAbsenceOutlivesItsWitnessesOneByOne(t *testing.T) {
 	t.Parallel()
 	for _, fate := range []string{"dead", "kept", "wiped"} {
-		c := warm(t, 1, 3, placed(3, ownMachine))
+		c := warm(t, 1, 3, placed(map[string]int{"dead": 4, "kept": 3, "wiped": 3}[fate], ownMachine))
 		c.sim.Node(node(3)).Crash()
 		c.sim.Run(settledWithin)
 		for _, id := range among(worker(1), worker(2), worker(3)) {
@@ -436,14 +436,16 @@ func TestAZoneThatWasAwayStandsInForOneThatHasFailed(t *testing.T) {
 // That is what the two tests above cost.
 func TestARestartWaitsForADeadMachineWhoseAbsenceCouldNotEnd(t *testing.T) {
 	t.Parallel()
-	c := warm(t, 1, 3, placed(3, func(id model.NodeID) (string, uint64) { return "", uint64(id.Number()) }))
-	c.sim.Node(node(3)).Crash()
-	c.sim.Node(worker(3)).Crash()
-	c.sim.Run(2 * settledWithin)
-	c.sim.Node(node(2)).Crash()
-	c.start(node(2))
-	c.sim.Run(time.Second)
-	c.needsWordOfLoss(among(node(3)), node(2), node(1))
+	for _, placeOf := range []func(model.NodeID) (string, uint64){ownMachine, func(id model.NodeID) (string, uint64) { return "", uint64(id.Number()) }} {
+		c := warm(t, 1, 3, placed(3, placeOf))
+		c.sim.Node(node(3)).Crash()
+		c.sim.Node(worker(3)).Crash()
+		c.sim.Run(2 * settledWithin)
+		c.sim.Node(node(2)).Crash()
+		c.start(node(2))
+		c.sim.Run(time.Second)
+		c.needsWordOfLoss(among(node(3)), node(2), node(1))
+	}
 }
 
 // A replica stalls, and before it goes on, another dies with two of three witnesses.

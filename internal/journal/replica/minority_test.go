@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestALaneServesUnaidedWhileOnlyAMinorityIsEverDown(t *testing.T) {
@@ -24,15 +23,30 @@ func TestALaneServesUnaidedWhileOnlyAMinorityIsEverDown(t *testing.T) {
 
 func TestALaneServesUnaidedThoughAMinorityOfWorkersFailsTooOnMachinesOfTheirOwn(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "still waiting for progress")
 	takeTurnsIn(t, "workers apart", 3, placed(3, ownMachine))
 	takeTurnsIn(t, "workers apart", 5, placed(5, ownMachine))
 }
 
 func TestALaneServesUnaidedWhileOnlyTwoZonesOfFiveAreEverDown(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "still waiting for progress")
 	takeTurnsIn(t, "a zone each", 5, placed(5, zoneEach))
+}
+
+// The journal nodes stop counting a worker as running once it has been silent for some minutes.
+func TestAWorkerThatHasLongBeenAwayIsStillOneOfTheWorkers(t *testing.T) {
+	t.Parallel()
+	for _, placeOf := range []func(model.NodeID) (string, uint64){ownMachine, func(model.NodeID) (string, uint64) { return "", 1 }} {
+		c := warm(t, 1, 3, placed(3, placeOf))
+		c.sim.Isolate(node(3), worker(3))
+		for _, id := range c.founders {
+			c.on(id, 0, func(h *host) { h.SetDrained(nil, among(worker(1), worker(2))) })
+		}
+		c.sim.Run(2 * settledWithin)
+		c.sim.Node(node(1)).Crash()
+		c.sim.Node(worker(1)).Crash()
+		c.sim.Heal()
+		c.settle(2*time.Second, node(2), node(3))
+	}
 }
 
 func zoneEach(id model.NodeID) (string, uint64) { return fmt.Sprint("rack-", id.Number()), uint64(id) }

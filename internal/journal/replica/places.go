@@ -9,7 +9,7 @@ import (
 )
 
 // An absent voter that returns is shunned until the absence has ended. If other voters fail just then, only witnesses can end it, and those
-// fail with their machines. So an absence opens only if enough would be left. Otherwise a restart beside the silent voters waits for them.
+// may fail too. So an absence opens only if enough would be left. Otherwise a restart beside the silent voters waits for them.
 
 // usualWitnesses are enough for a census to do without one.
 const usualWitnesses = endingWitnesses + 1
@@ -39,31 +39,37 @@ func (g *Group) chooseWitnesses(absent []uint32) (chosen []uint32) {
 	return chosen
 }
 
-// canAlwaysEnd reports whether enough of those witnesses outlast any minority of the voters, by machine or by zone.
-// Unless they are apart, they share a machine, and one is taken to fail with each voter that shares it too.
+// canAlwaysEnd reports whether enough of those witnesses outlast any minority of the voters, with their machines, their zones, or as many workers.
 func (g *Group) canAlwaysEnd(witnesses, absent []uint32) bool {
 	voters := g.members.GetVoters()
 	present := slices.DeleteFunc(slices.Clone(voters), func(voter uint32) bool { return slices.Contains(absent, voter) })
-	count := func(nodes []uint32, test func(*meshpb.Testimony) bool) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool { return !test(g.roll.answers[model.NodeID(node)]) }))
-	}
 	minority := (len(voters) - 1) / 2
-	failing := min(minority, count(witnesses, func(w *meshpb.Testimony) bool {
-		return count(present, func(v *meshpb.Testimony) bool { return v == nil || v.Machine == w.Machine }) > 0
-	}))
-	if workers := slices.DeleteFunc(convert(witnesses, nodeID), isNoWorker); len(workers) >= max(int(g.roll.workers), enoughWorkers) && !g.areApart(workers, absent) {
-		failing = 0 // Those are all the workers, and with only one left no job would run.
+	failing := (len(g.roll.everRan) - 1) / 2
+	if g.areApart(convert(witnesses, nodeID), absent) {
+		failing = max(failing, g.countThat(witnesses, func(w *meshpb.Testimony) bool {
+			return g.countThat(present, func(v *meshpb.Testimony) bool { return v == nil || v.Machine == w.Machine }) > 0
+		}))
 	}
-	for _, voter := range present {
-		zone := g.roll.answers[model.NodeID(voter)].GetZone()
-		if inZone := func(m *meshpb.Testimony) bool { return m.GetZone() == zone }; zone != "" && count(voters, inZone) <= minority {
-			failing = max(failing, count(witnesses, inZone))
-		}
-	}
-	return len(witnesses)-failing >= endingWitnesses
+	return len(witnesses)-max(min(failing, minority), g.mostInZones(witnesses, present, minority)) >= endingWitnesses
 }
 
-func isNoWorker(node model.NodeID) bool { return node.Role() != model.Worker }
+// mostInZones returns how many of the witnesses can fail with zones of those voters, if the zones have at most so many of the lane's voters.
+func (g *Group) mostInZones(witnesses, present []uint32, limit int) int {
+	most := make([]int, limit+1) // by how many voters fail
+	zones := convert(present, func(voter uint32) string { return g.roll.answers[model.NodeID(voter)].GetZone() })
+	for _, zone := range slices.Compact(slices.Sorted(slices.Values(zones))) {
+		inZone := func(m *meshpb.Testimony) bool { return m.GetZone() == zone }
+		for n, voters := limit, g.countThat(g.members.GetVoters(), inZone); zone != "" && n >= voters; n-- {
+			most[n] = max(most[n], most[n-voters]+g.countThat(witnesses, inZone))
+		}
+	}
+	return most[limit]
+}
+
+// countThat counts the nodes whose latest answer, which may be nil, passes the test.
+func (g *Group) countThat(nodes []uint32, test func(*meshpb.Testimony) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool { return !test(g.roll.answers[model.NodeID(node)]) }))
+}
 
 // areApart reports whether witnesses that have answered can fail by machine. Otherwise all share one, which has none or all of the voters that are not absent.
 func (g *Group) areApart(witnesses []model.NodeID, absent []uint32) bool {

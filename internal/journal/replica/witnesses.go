@@ -29,10 +29,12 @@ const (
 
 // rollCall is what a replica has heard from witnesses since it started.
 type rollCall struct {
-	witnesses  []model.NodeID
-	topology   uint64 // the version that names them
-	drained    []model.NodeID
-	workers    uint32 // how many of the witnesses are workers that run
+	witnesses []model.NodeID
+	topology  uint64 // the version that names them
+	drained   []model.NodeID
+	workers   uint32 // how many of the witnesses are workers that run
+	// everRan are those workers, and any witness that was among them earlier and may return.
+	everRan    []model.NodeID
 	answers    map[model.NodeID]*meshpb.Testimony
 	answeredAt map[model.NodeID]time.Duration
 	// seen is how long each node has been sending something without a break.
@@ -53,6 +55,9 @@ func (g *Group) SetWitnesses(nodes []model.NodeID, topology uint64) {
 // SetDrained follows SetWitnesses. It names the journal nodes that are asked only at a start, and the workers that run.
 func (g *Group) SetDrained(drained, running []model.NodeID) {
 	g.roll.drained, g.roll.workers = drained, 0
+	g.roll.everRan = slices.DeleteFunc(slices.Clone(g.roll.witnesses), func(node model.NodeID) bool {
+		return node.Role() != model.Worker || !slices.Contains(running, node) && !slices.Contains(g.roll.everRan, node)
+	})
 	for _, node := range running {
 		if node.Role() == model.Worker && slices.Contains(g.roll.witnesses, node) {
 			g.roll.workers++

@@ -10,7 +10,7 @@ They made more bugs than they closed. Six stayed as marked tests, in which a job
 ## The rule
 
 1. The first start runs in the user's folder. Before it, the cache gets a listing of the script's and working folders, and one synced pack of their files, smallest first, up to 256 MiB.
-2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links, or copies if they were renamed. A folder that is new to the job gets its own baseline.
+2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links, or copies if they were renamed. A folder that is new to the job gets its own baseline, unless it [has the job's work](bugs/a-moved-folder-passed-for-a-new-one.md).
 3. A step's effects are the difference between listings before and after it. It is skipped only if each file is as it found it, and the new content is at hand: in the record, the cache, or the user's folder. An addition needs only a file that this start has written.
 4. When the script ends, its changes are published. Publishing only creates, extends and renames, so it can be cut off anywhere.
 
@@ -31,7 +31,7 @@ Without the second row, each member of an array in one folder would have failed 
 ## A step that runs again
 
 It keeps its recorded result if its files can be made the recorded ones, or differ only in what was added to them. Otherwise the result would not fit the files, so the new one counts, and a resume stops if that was emitted and differs.
-A step runs again if files changed while another process existed or another thread used processor time, or if it changed a file that stays open. Logs are excepted, and so is a SQLite database without a write-ahead log, whose connection notices the new change counter.
+A step runs again if files changed while another process or thread used processor time, [other than for its own tasks](bugs/an-idle-pool-stopped-a-resume.md), or if it changed a file with two names, or if it changed a file that stays open. Logs are excepted, and so is a SQLite database without a write-ahead log, whose connection notices the new change counter.
 
 ## No new format
 
@@ -81,5 +81,8 @@ Only the first and last were built.
 - A resume lacks what others added after the job began, such as a file that tells it to stop. One whose absence ends the script is admitted to the next resume.
 - A file that somebody made during a step and removed later comes back if the step ran a program, and is otherwise set aside. The record has the names and hashes of such files.
 - What a killed program left under a name that does not repeat stays.
-- A resume that updates a hard-linked large file changes the user's own at once.
+- A resume that updates a hard-linked large file changes the user's own at once, and `gzip` refuses such a file.
+- A file that a resume rewrites is a new one, without the old one's owner, access list or hard links outside the folder.
+- A resume cannot rename its own folder. Unless root runs it, bubblewrap shows it other users' files as nobody's, and ignores set-user-ID bits.
+- On a machine without the job's cache, a moved folder passes for a new one if only code outside steps wrote to it.
 - NFS and macOS have not been tried. Their paths were, by turning off inotify and mounts.

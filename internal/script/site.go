@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -174,9 +175,53 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 					past.HasRun, past.Found, past.TakesAsIs = true, past.Found+e.Found, past.TakesAsIs && e.Found == ""
 				}
 			}
+			if !past.HasRun && !how.isNew && len(r.Environments) > 0 {
+				past.Found, past.TakesAsIs = r.Environments[0].Found, past.TakesAsIs && r.Environments[0].Found == ""
+				past.Written = func() []workspace.Written { return at.written(ctx, r) }
+			}
 			return past
 		},
 	})
+}
+
+// written returns what a record's steps wrote, as effects.py describes it, with this site's paths.
+func (at site) written(ctx context.Context, r *record.Record) (all []workspace.Written) {
+	homes := []string{at.folder, at.working}
+	for i := range homes {
+		homes[i], _ = filepath.EvalSymlinks(homes[i]) // Then nothing lies there.
+	}
+	for i := range r.Entries {
+		var step struct {
+			Wrote []struct {
+				Home        int
+				Name, State string
+				Start       *int64
+				Size        int64
+				Updates     bool
+			}
+			Files []struct{ Found string }
+		}
+		if r.Entries[i].Op != record.OpStep {
+			continue
+		}
+		answer, _ := r.AnswerOf(ctx, &r.Entries[i]) // The script's own request fails likewise.
+		_ = json.Unmarshal(answer, &step)           // Other forms of a change stay empty.
+		for n, change := range step.Wrote {
+			var name, found []byte
+			for _, latin := range change.Name {
+				name = append(name, byte(latin))
+			}
+			if n < len(step.Files) {
+				found = []byte(step.Files[n].Found)
+				slices.Reverse(found)
+			} else if change.Start == nil && !change.Updates {
+				continue // An earlier release does not say whether the file was the same before.
+			}
+			path := filepath.Join(homes[change.Home&1], string(name))
+			all = append(all, workspace.Written{Path: path, Hash: change.State, Start: *cmp.Or(change.Start, new(int64)), Size: change.Size, Found: string(found)})
+		}
+	}
+	return all
 }
 
 // complete writes the recorded files that a private copy of the script's folder lacks, but none through a link.
@@ -240,6 +285,13 @@ func (h *host) answerOfFiles(asked *request) (answer any, err error) {
 	case w == nil:
 	case asked.Name == "first" && len(q.Paths) == 1:
 		return w.FirstHash(string(q.Paths[0]), q.Size, q.Modified), nil
+	case len(q.Paths) == 2 && (asked.Name == "link" || asked.Name == "rename" || asked.Name == "replace"):
+		call := syscall.Rename
+		if asked.Name == "link" {
+			call = syscall.Link
+		}
+		number, _ := errors.AsType[syscall.Errno](call(w.Outside(string(q.Paths[0])), w.Outside(string(q.Paths[1]))))
+		return int(number), nil
 	case asked.Name == "skipped":
 		return w.Skipped(), nil
 	case asked.Name == "restored":

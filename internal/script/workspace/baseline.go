@@ -149,7 +149,7 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 		return nil, err
 	}
 	defer pack.Close()
-	renamed := map[uint64]string{}
+	renamed, made := map[uint64]string{}, map[version]string{}
 	for name, it := range now {
 		renamed[it.Inode] = name
 	}
@@ -163,8 +163,11 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 			err = os.Symlink(folder+it.Link[len(b.Root):], to)
 		case !it.isFile():
 			err = os.Symlink(it.Link, to)
+		case made[it] != "":
+			err = linkOrCopy(made[it], to, it.Look)
 		case isKept:
-			err = writeCopy(to, io.NewSectionReader(pack, kept.Offset, it.Size), it.Look)
+			err, made[it] = writeCopy(to, io.NewSectionReader(pack, kept.Offset, it.Size), it.Look), to
+			_ = os.Lchown(to, -1, int(it.Group)) // The user may not be in it.
 		case now[name].Look == it.Look:
 			err = linkOrCopy(filepath.Join(b.Root, name), to, it.Look)
 		case now[renamed[it.Inode]].Look == it.Look:
@@ -183,7 +186,8 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 func (b *baseline) setModes(folder string) (err error) {
 	for _, name := range slices.Backward(b.Files.names()) {
 		if it := b.Files[name]; it.Mode.IsDir() {
-			err = cmp.Or(err, os.Chmod(filepath.Join(folder, name), it.Mode.Perm()|0o500))
+			it.Mode |= 0o500
+			err = cmp.Or(err, it.giveTo(filepath.Join(folder, name)))
 		}
 	}
 	return err

@@ -33,6 +33,7 @@ type version struct {
 	Look
 	Changed int64
 	Inode   uint64
+	Group   uint32
 }
 
 // Look is what a faithful copy has too.
@@ -53,9 +54,15 @@ func versionOf(path string) (v version) {
 	}
 	switch permissions := fs.FileMode(it.Mode) & fs.ModePerm; it.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		return version{Look{Mode: permissions, Size: it.Size, Modified: it.Mtim.Nano()}, it.Ctim.Nano(), it.Ino}
+		return version{Look{Mode: permissions, Size: it.Size, Modified: it.Mtim.Nano()}, it.Ctim.Nano(), it.Ino, it.Gid}
 	case unix.S_IFDIR:
-		v.Mode = fs.ModeDir | permissions
+		v.Mode, v.Group = fs.ModeDir|permissions, it.Gid
+		if it.Mode&unix.S_ISGID != 0 {
+			v.Mode |= fs.ModeSetgid
+		}
+		if it.Mode&unix.S_ISVTX != 0 {
+			v.Mode |= fs.ModeSticky
+		}
 	case unix.S_IFLNK:
 		v.Mode, v.Modified = fs.ModeSymlink, it.Mtim.Nano()
 		v.Link, _ = os.Readlink(path) // It has just gone.
@@ -63,6 +70,12 @@ func versionOf(path string) (v version) {
 		v.Mode = fs.ModeIrregular
 	}
 	return v
+}
+
+// giveTo gives a folder the group and mode, which decide who may use the files that are made in it.
+func (v version) giveTo(folder string) error {
+	_ = os.Lchown(folder, -1, int(v.Group)) // The user may not be in it.
+	return os.Chmod(folder, v.Mode)
 }
 
 func exists(path string) bool { return versionOf(path).exists() }

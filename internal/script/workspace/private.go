@@ -46,6 +46,9 @@ func (w *Workspace) setApart(r *root) error {
 }
 
 func (w *Workspace) fill(r *root) error {
+	top := versionOf(r.Root)
+	top.Mode |= 0o700
+	_ = top.giveTo(r.Private) // It has the permissions already.
 	lost, err := r.build(r.Private, r.now, w.isMounted)
 	if err != nil {
 		return err
@@ -96,10 +99,16 @@ func (w *Workspace) ScriptsSite() Site {
 
 // Outside returns this process's path for one of the script's.
 func (w *Workspace) Outside(path string) string {
-	if r := w.rootOf(path); w.isMounted && r != nil && r.isPrivate {
-		return r.Private + path[len(r.Root):]
+	r := w.rootOf(path)
+	if !w.isMounted || r == nil || !r.isPrivate {
+		return path
 	}
-	return path
+	for name := filepath.Dir(nameIn(r.Root, path)); name != "."; name = filepath.Dir(name) {
+		if r.skipped[name] {
+			return path
+		}
+	}
+	return r.Private + path[len(r.Root):]
 }
 
 // IsScriptsAlone reports whether one of this process's paths is a file that only the script can change.

@@ -64,7 +64,7 @@ func (w *Workspace) Publish(ctx context.Context) (err error) {
 			err = errors.Join(err, &Unpublished{p.withheld, p.unpublished})
 		}
 		if len(p.strays) > 0 {
-			w.start.Note("What had come during a step as %s, and has gone since, is in %s.", someOf(p.strays), p.unpublished)
+			w.start.Note("What had come during a step as %s, and is gone or shorter now, is in %s.", someOf(p.strays), p.unpublished)
 		}
 		for _, earlier := range r.Earlier {
 			if r.dropPublished(earlier); exists(earlier) {
@@ -115,7 +115,8 @@ func (p *publishing) plan(isMounted bool) (err error) {
 		}
 	}
 	for _, name := range p.final.names() {
-		if mayCome, is := p.restored[name]; is && !mayCome && p.final[name].isFile() && !p.theirs[name].exists() && !p.isTouched(name) {
+		_, isRestored := p.restored[name]
+		if isRestored && p.final[name].isFile() && !p.isTouched(name) && (!p.theirs[name].exists() || p.isCutShort(name)) && !p.differs(name) {
 			p.strays = append(p.strays, name)
 		}
 	}
@@ -163,12 +164,19 @@ func (p *publishing) differs(name string) bool {
 		return false
 	case !theirs.exists():
 		return p.isTouched(name) || p.restored[name]
+	case p.restored[name] && p.isCutShort(name) && !p.mayBeOthers(name, theirs):
+		return true
 	case !p.isTouched(name) && (name == mainOf(name) || ours.exists() || !p.isTouched(mainOf(name))):
 		return false
 	case ours.isFile() && theirs.isFile():
 		return ours.Mode != theirs.Mode || ours.Size != theirs.Size || !p.begins(name)
 	}
 	return ours.Mode != theirs.Mode || ours.Link != theirs.Link
+}
+
+// isCutShort reports whether the user's file is only the beginning of the script's, as it may be after a power cut.
+func (p *publishing) isCutShort(name string) bool {
+	return p.theirs[name].Size < p.final[name].Size && p.begins(name)
 }
 
 func (p *publishing) isContested(name string) bool {
@@ -188,19 +196,19 @@ func begins(whole, part string) bool {
 	} else if long.Inode == short.Inode && long.Look == short.Look {
 		return true
 	}
-	a, err := hashOf(whole, short.Size)
-	b, unread := hashOf(part, short.Size)
+	a, err := hashOf(whole, 0, short.Size)
+	b, unread := hashOf(part, 0, short.Size)
 	return cmp.Or(err, unread) == nil && bytes.Equal(a, b)
 }
 
-func hashOf(path string, size int64) ([]byte, error) {
+func hashOf(path string, start, size int64) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	hash := sha256.New()
-	_, err = io.CopyN(hash, file, size)
+	_, err = io.CopyN(hash, io.NewSectionReader(file, start, size), size)
 	return hash.Sum(nil), err
 }
 
@@ -209,6 +217,8 @@ func (p *publishing) carryOut(ctx context.Context) error {
 	var (
 		steps   []func() error
 		changed = map[string]bool{}
+		// closed has the folders that are read-only but for now, as the script must have opened them too.
+		closed = map[string]fs.FileMode{}
 	)
 	for _, name := range slices.Concat(p.withheld, p.strays) {
 		steps = append(steps, func() error {
@@ -228,9 +238,23 @@ func (p *publishing) carryOut(ctx context.Context) error {
 	}
 	for _, name := range slices.Backward(p.due) {
 		if it := p.final[name]; it.Mode.IsDir() {
-			steps = append(steps, func() error { return os.Chmod(filepath.Join(p.Root, name), it.Mode.Perm()) })
+			steps = append(steps, func() error {
+				path := filepath.Join(p.Root, name)
+				delete(closed, path)
+				return it.giveTo(path)
+			})
 		}
 	}
+	for folder := range changed {
+		if it := versionOf(folder); it.Mode.IsDir() && it.Mode&0o200 == 0 && os.Chmod(folder, it.Mode|0o200) == nil {
+			closed[folder] = it.Mode
+		}
+	}
+	defer func() {
+		for folder, mode := range closed {
+			_ = os.Chmod(folder, mode) // It may be gone.
+		}
+	}()
 	for _, step := range steps {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -415,3 +415,48 @@ func TestFilesThatTheUserCannotReadOrWriteStay(t *testing.T) {
 		t.Fatal("the copy stays, or a folder has another mode")
 	}
 }
+
+func TestAFolderThatTheScriptOpensOnlyToWriteGetsItsFilesAndStaysClosed(t *testing.T) {
+	if !asAnotherUser(t) {
+		return
+	}
+	j := newJob(t, files{"kept/a": "1"})
+	check(t, os.Chmod(j.folder+"/kept", 0o555))
+	j.start(files{"log": "1"}).Close()
+	w := j.start(files{"log": "1"})
+	defer w.Close()
+	kept := w.Site().Working + "/kept"
+	check(t, errors.Join(os.Chmod(kept, 0o755), files{"a": "2", "b": "3"}.writeIn(kept), os.Chmod(kept, 0o555), w.Publish(t.Context())))
+	if j.want(files{"log": "1", "kept/a": "2", "kept/b": "3"}); versionOf(j.folder+"/kept").Mode.Perm() != 0o555 {
+		t.Fatal("the folder stays open")
+	}
+}
+
+func TestFilesInASharedFolderGetItsGroup(t *testing.T) {
+	j := newJob(t, files{"shared": "/"})
+	_ = os.Chown(j.folder+"/shared", -1, 4321) // For any user but root, only the modes can differ.
+	check(t, os.Chmod(j.folder+"/shared", 0o775|fs.ModeSetgid))
+	j.start(files{"log": "1"}).Close()
+	check(t, j.finish(t.Context(), files{"log": "1", "shared/new/a": "2"}))
+	shared, folder, file := versionOf(j.folder+"/shared"), versionOf(j.folder+"/shared/new"), versionOf(j.folder+"/shared/new/a")
+	if folder.Mode&fs.ModeSetgid == 0 || folder.Group != shared.Group || file.Group != shared.Group {
+		t.Fatalf("in %+v lie %+v and %+v", shared, folder, file)
+	}
+}
+
+func TestAProgramsFileThatAPowerCutHasShortenedIsMadeWhole(t *testing.T) {
+	j := newJob(t, nil)
+	w := j.start(nil)
+	check(t, files{"solved": "1", "compiled": "3"}.writeIn(j.folder))
+	w.Close()
+	w = j.start(nil)
+	defer w.Close()
+	restored := files{"solved": "12", "compiled": "34"}
+	check(t, restored.writeIn(w.Site().Working))
+	for name := range restored {
+		w.Restored(filepath.Join(j.folder, name), name == "solved")
+	}
+	check(t, w.Publish(t.Context()))
+	j.want(files{"solved": "12", "compiled": "3"})
+	j.wantKept(restored)
+}

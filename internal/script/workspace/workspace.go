@@ -24,6 +24,8 @@ type Past struct {
 	Found  string
 	// TakesAsIs says that none has built on a file, as far as an earlier release saw.
 	TakesAsIs bool
+	// Written returns what the job's steps wrote, in order.
+	Written func() []Written
 }
 
 // Start says how to open a workspace.
@@ -171,6 +173,9 @@ func (w *Workspace) find(r *root) (err error) {
 	} else if err == nil {
 		r.Shared = maps.Clone(r.skipped)
 		err = cmp.Or(RemoveAll(r.store), r.add(r.now))
+	}
+	if !past.HasRun && past.Written != nil {
+		past.HasRun = w.hasWork(r, past.Written())
 	}
 	isUnknown := past.HasRun && (err != nil || !strings.Contains(past.Found, r.digest()))
 	if isUnknown && !past.TakesAsIs {

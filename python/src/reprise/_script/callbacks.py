@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from . import host
+from . import company, host
 from .hooks import wrap
 from .strands import entered, here
 
@@ -145,6 +145,7 @@ def close(closing: _Call, pool: object, *args: Any, **keywords: Any) -> Any:
 
 
 def _add_to_future(add: _Call, future: Any, fn: _Call) -> None:
+    company.has_callbacks = True
     if not here.strand or host.FORMAT < 3 or not hasattr(future, "_turns"):
         add(future, fn)
         return
@@ -170,6 +171,7 @@ def change_futures(module: Any) -> None:
 
 def _make_result(make: _Call, result: Any, pool: Any, callback: object, error_callback: object) -> None:
     make(result, pool, callback, error_callback)
+    company.has_callbacks |= bool(callback or error_callback)
     if not here.strand or host.FORMAT < 3 or not (callback or error_callback):
         return
     turns, name = _turns_of(turns_in(pool)), here.strand.child("callback:")

@@ -113,7 +113,7 @@ class _Folders(PerProcess):
             self._begin()
         elif self._notifier:
             try:
-                heard = self._notifier.take()
+                heard = self._notifier.take(lambda path: version_of(path) == self.versions.get(path))
             except OSError:  # The script has closed it.
                 self._notifier = None
         suspects = dict.fromkeys(self._unsettled, False) | (heard or {})
@@ -227,6 +227,12 @@ class _Folders(PerProcess):
 
     def state(self, path: str) -> str:
         return self._state(path, self.versions.get(path))
+
+    def has_other_name(self, path: str) -> bool:
+        with suppress(OSError):
+            if (it := self.versions.get(path)) and it.is_file and _lstat(path).st_nlink > 1:
+                return sum(each.inode == it.inode for each in self.versions.values()) > 1
+        return False
 
     def is_written(self, path: str) -> bool:
         """Says whether this start has written a file."""

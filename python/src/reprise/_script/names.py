@@ -9,12 +9,12 @@ import builtins
 import errno
 import io
 import os
-import shutil
 import sys
 import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -153,22 +153,16 @@ def flush() -> None:
             file.flush()
 
 
-def _rename(rename: Callable[..., Any], src: Any, dst: Any, **keywords: Any) -> None:
-    """A mount parts the copy from the rest of its file system, across which the first start could rename."""
+def _across_mount(name: str, call: Callable[..., Any], src: Any, dst: Any, **keywords: Any) -> None:
+    """A mount parts the copy from the rest of its file system, but not for the host."""
     try:
-        rename(src, dst, **keywords)
+        return call(src, dst, **keywords)  # type: ignore[no-any-return]
     except OSError as error:
-        paths = [os.path.realpath(os.fsdecode(each)) for each in (src, dst)]
-        devices = {Path(each).parent.stat().st_dev for each in paths} if error.errno == errno.EXDEV else set()
-        if len(devices) != 1 or keywords or Path(paths[1]).is_dir():
+        if error.errno != errno.EXDEV or keywords.get("src_dir_fd") or keywords.get("dst_dir_fd"):
             raise
-        if Path(paths[0]).is_dir():
-            shutil.copytree(paths[0], paths[1], symlinks=True)
-            shutil.rmtree(paths[0])
-        else:
-            shutil.copy2(paths[0], draft := f"{os.fsdecode(dst)}.reprise-job-{os.getpid()}")
-            rename(draft, dst)
-            Path(os.fsdecode(src)).unlink()
+    paths = [str((path := Path(os.fsdecode(each))).parent.resolve() / path.name) for each in (src, dst)]
+    if failure := host.tell("file", name=name, body={"paths": encoded(*paths)}).get("answer"):
+        raise OSError(failure, os.strerror(failure), src, None, dst)
 
 
 def install() -> None:
@@ -176,5 +170,5 @@ def install() -> None:
     wrap(io, "open", _open)
     builtins.open = io.open
     os.register_at_fork(before=flush)  # A step in the child would otherwise write the buffers a second time.
-    for name in ("rename", "replace") if SETTING.get("mounted") else ():
-        wrap(os, name, _rename)
+    for name in ("rename", "replace", "link") if SETTING.get("mounted") else ():
+        wrap(os, name, partial(_across_mount, name))

@@ -2,6 +2,7 @@
 
 import os
 import struct
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -9,7 +10,7 @@ from typing import Any, Self
 
 # As in inotify(7), for content, attributes, closes after writing, moves, creations and removals.
 _CHANGES, _ONLY_FOLDER, _NO_FOLLOW = 0x3CE, 0x1000000, 0x2000000
-_WROTE, _OVERFLOW = 0x8, 0x4000
+_WROTE, _OVERFLOW, _FOLDERS_ATTRIBUTES = 0x8, 0x4000, 0x40000004
 _EVENT = struct.Struct("iIII")
 # On any other file system, a program of the script's may write from another machine, of which this one hears nothing.
 _LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "tmpfs", "overlay"}
@@ -50,7 +51,7 @@ class Notifier:
         self._folders[n] = folder
         return True
 
-    def take(self) -> dict[str, bool] | None:
+    def take(self, is_as_known: Callable[[str], bool]) -> dict[str, bool] | None:
         """Returns each path heard of since the last call, and whether a writer has closed it. None means any path."""
         paths, is_whole = dict[str, bool](), True
         while True:
@@ -64,6 +65,8 @@ class Notifier:
                 is_whole = is_whole and not mask & _OVERFLOW
                 if size and n in self._folders:
                     path = self._folders[n] + "/" + os.fsdecode(events[at - size : at].rstrip(b"\0"))
+                    if mask == _FOLDERS_ATTRIBUTES and is_as_known(path):  # A new time is no reason to list it.
+                        continue
                     paths[path] = paths.get(path, False) or bool(mask & _WROTE)
 
     def close(self) -> None:

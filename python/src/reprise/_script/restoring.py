@@ -98,6 +98,10 @@ def _is_due_in_place(change: Json, now: str) -> bool:
     return bool(now == change["found"] or (_adds(change) and folders.is_written(path)))
 
 
+def _needs_folder(change: Json, now: str) -> bool:
+    return now == GONE or not _has_content(change) or bool(change.get("anew"))
+
+
 def plan_skip(answer: Json) -> Plan | str:
     """Returns what gives the files a step's changes, or why only the step can."""
     if "files" not in answer and host.SETTING["built_on_files"] and names.ROOTS and not _IN_PLACE:
@@ -123,6 +127,8 @@ def plan_skip(answer: Json) -> Plan | str:
                 return f"what it wrote to {name} is not at hand"
             if path in folders.held and (change.get("anew") or not _has_content(change)):
                 return f"{name} is open"
+            if (folder := Path(path).parent).exists() and not os.access(folder, os.W_OK) and _needs_folder(change, now):
+                return f"{name} lies in a read-only folder"
             plan.append(action)
     return plan
 
@@ -211,6 +217,8 @@ def _put(action: _Action, kept: list[bytes]) -> None:
         _write(path, pieces, cut if _adds(change) else 0)
         if "mode" in change and path.stat().st_mode != change["mode"]:
             path.chmod(stat.S_IMODE(change["mode"]))
+        if change.get("dated"):
+            os.utime(path, ns=(change["at"], change["at"]))
 
 
 def _write(path: Path, pieces: Iterable[bytes], cut: int | None) -> None:

@@ -1,0 +1,165 @@
+"""A resume's copy, and the files of its skipped steps, behave as those of an unbroken run."""
+
+import os
+import shutil
+
+import pytest
+from test_script_folders import HEAD, ran
+
+
+@pytest.mark.parametrize("way", ["add", "reprise.step(add)"])
+@pytest.mark.parametrize("move", [os.rename, shutil.copytree])
+def test_a_folder_that_has_moved_since_the_crash_does_not_pass_for_a_new_one(scripts, tmp_path, way, move):
+    first = scripts.run(HEAD + f"{way}(1), stop(), add(2)")
+    move(scripts.folder, moved := tmp_path / "moved")
+    if "step" in way:  # The record alone shows it.
+        scripts._environment["XDG_CACHE_HOME"] = str(tmp_path / "another machine's")
+    assert "--in-place" in scripts.resume(first.job, moved).report["error"] and (moved / "rows").read_text() == "1\n"
+    if "step" not in way:
+        (moved / "rows").unlink()
+    assert scripts.resume(first.job, moved, in_place="step" in way).state == "succeeded"
+    assert (moved / "rows").read_text() == "1\n2\n"
+
+
+def test_a_new_folder_may_have_a_file_that_a_step_had_put_back(scripts, tmp_path):
+    (scripts.folder / "rows").write_text("a")
+    first = scripts.run(HEAD + "[reprise.step(lambda text: P('rows').write_text(text))(each) for each in 'ba'], stop()")
+    shutil.copytree(scripts.folder, new := tmp_path / "new")
+    (new / "other").touch()
+    assert scripts.resume(first.job, new).state == "succeeded"
+
+
+@pytest.mark.parametrize(
+    "pool",
+    [
+        "futures.ThreadPoolExecutor(2)",
+        "futures.ProcessPoolExecutor(2, multiprocessing.get_context('spawn'))",
+        "multiprocessing.get_context('fork').Pool(2)",
+        "multiprocessing.get_context('forkserver').Pool(2)",
+    ],
+)
+def test_a_step_whose_tasks_write_in_a_lasting_pool_is_skipped(scripts, pool):
+    source = f"""
+import concurrent.futures as futures, multiprocessing
+from functools import partial
+@reprise.step
+def point(n):
+    [*pool.map(partial(add, os.urandom(4).hex()), [f"{{n}}a", f"{{n}}b"])], ran(n)
+    return P(f"{{n}}a").read_text()
+if __name__ == "__main__":
+    with {pool} as pool:
+        print([point(n) for n in range(3)], [each.read_text() for each in sorted(P().glob("?b"))]), stop()
+"""
+    first, last = scripts.to_the_end(HEAD + source)
+    assert first.lines == last.lines != [] and ran(scripts) == ["0", "1", "2"]
+
+
+def test_a_step_beside_an_idle_program_is_skipped(scripts):
+    source = """
+(program := subprocess.Popen(["cat"], stdin=-1, stdout=-1, bufsize=0)).stdin.write(b"1"), program.stdout.read(1)
+while P(f"/proc/{program.pid}/stat").read_text().split()[2] != "S": time.sleep(0.01)
+reprise.step(lambda: [ran(1), add(1)])(), stop()
+"""
+    scripts.to_the_end(HEAD + source)
+    assert ran(scripts) == ["1"] and (scripts.folder / "rows").read_text() == "1\n"
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        "pool.submit(late)",
+        "pool.submit(wait_for, 'task').add_done_callback(lambda _: late()), (notes / 'task').touch()",
+        "subprocess.Popen(f'until [ -e {notes}/go ]; do sleep .01; done; echo 1 >>rows', shell=True, process_group=0)",
+    ],
+    ids=["a task", "a callback", "a program in another group"],
+)
+def test_what_began_before_a_step_and_writes_beside_it_is_not_the_steps(scripts, begin):
+    source = f"""
+import concurrent.futures
+def late(): wait_for("go"), add(1)
+for name in "go", "task": (notes / name).unlink(missing_ok=True)
+pool = concurrent.futures.ThreadPoolExecutor(1)
+{begin}
+@reprise.step
+def beside():
+    (notes / "go").touch()
+    while not P("rows").exists() or not P("rows").read_text(): time.sleep(0.01)
+beside(), stop(), (notes / "go").touch()
+"""
+    assert "other threads or processes" in scripts.to_the_end(HEAD + source)[-1].stderr
+    assert (scripts.folder / "rows").read_text() == "1\n"
+
+
+@pytest.mark.parametrize("is_steps", [False, True])
+def test_hard_links_stay_one_file(scripts, is_steps):
+    (scripts.folder / "rows").touch()
+    if not is_steps:
+        (scripts.folder / "same").hardlink_to(scripts.folder / "rows")
+    source = "reprise.step(lambda: os.link('rows', 'same'))()\n" * is_steps
+    source += "reprise.step(add)(1), reprise.step(add)(2, 'same'), stop(), add(3), print(*open('same').read().split())"
+    assert scripts.to_the_end(HEAD + source)[-1].lines == ["1 2 3"]
+    assert [(scripts.folder / name).read_text() for name in ("rows", "same")] == ["1\n2\n3\n"] * 2
+
+
+def test_a_skipped_steps_file_has_the_time_that_it_was_given(scripts):
+    source = "reprise.step(lambda: [ran(1), add(1), os.utime('rows', (9, 9))])(), stop(), print(os.stat('rows')[8])"
+    assert scripts.to_the_end(HEAD + source)[-1].lines == ["9"] and ran(scripts) == ["1"]
+
+
+def test_a_resume_links_and_renames_across_the_edge_of_its_copy(scripts):
+    (scripts.folder / ".git").mkdir()
+    source = """
+add(1), stop(), (notes / "made").mkdir(), add(2, notes / "made/rows"), os.mkdir("done")
+os.link(notes / "made/rows", "linked"), os.replace(notes / "made", "done"), os.rename("rows", ".git/rows")
+try: os.rename(notes, "done")
+except OSError as error: print(os.path.samefile("linked", "done/rows"), error.strerror)
+"""
+    assert scripts.to_the_end(HEAD + source)[-1].lines == ["True Directory not empty"]
+    assert [(scripts.folder / name).read_text() for name in ("linked", "done/rows", ".git/rows")] == [
+        "2\n",
+        "2\n",
+        "1\n",
+    ]
+
+
+def test_a_step_among_read_only_folders_runs_again(scripts):
+    (scripts.folder / "kept").mkdir(0o555)
+    source = """
+access = os.access  # Root may write anywhere.
+os.access = lambda path, how: access(path, how) and not (how & os.W_OK and not os.stat(path).st_mode & 0o200)
+reprise.step(lambda: [os.chmod("kept", 0o755), add(1, "kept/rows"), os.chmod("kept", 0o555)])(), stop()
+"""
+    assert "read-only folder" in scripts.to_the_end(HEAD + source)[-1].stderr
+    assert (scripts.folder / "kept/rows").read_text() == "1\n"
+
+
+def test_a_step_that_dates_a_folder_does_not_have_it_listed(scripts):
+    (scripts.folder / "data").mkdir()
+    source = """
+from reprise._script import folders
+point, listed, listdir = reprise.step(lambda n: os.utime("data", (n, n))), [], folders._listdir
+point(0)
+folders._listdir = lambda path: listed.append(path) or listdir(path)
+point(1), print(listed)
+"""
+    assert scripts.run(HEAD + source).lines == ["[]"]
+
+
+@pytest.mark.known_bug("Device or resource busy")
+def test_a_resume_can_rename_its_own_folder(scripts):
+    scripts.to_the_end(HEAD + "add(1), stop(), os.rename(os.getcwd(), notes / 'done')")
+
+
+@pytest.mark.known_bug("1 other link")
+def test_a_large_file_has_one_name_in_a_resume(scripts):
+    with (scripts.folder / "large").open("wb") as large:
+        large.truncate(257 << 20)
+    scripts.to_the_end(HEAD + "add(1), stop(), subprocess.run(['gzip', '-1', 'large'], check=True)")
+
+
+@pytest.mark.known_bug(r"1\\n1\\n")
+def test_another_machine_knows_what_code_outside_steps_wrote_to_a_moved_folder(scripts, tmp_path):
+    first = scripts.run(HEAD + "add(1), stop()")
+    scripts._environment["XDG_CACHE_HOME"] = str(tmp_path / "another machine's")
+    scripts.resume(first.job, moved := scripts.folder.rename(tmp_path / "moved"))
+    assert (moved / "rows").read_text() == "1\n"

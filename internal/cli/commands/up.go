@@ -50,8 +50,8 @@ func newUpCommand() *cobra.Command {
 		Short: "Start a cluster on this machine",
 		Long: "Start a cluster on this machine, each node as its own process.\n\n" +
 			"The first time, this picks free ports and creates the cluster's credentials and DIR/client.json.\n" +
-			"Later it starts whichever of the same cluster's nodes are not running. To upgrade, run `reprise down`,\n" +
-			"and then this command of the new release.",
+			"Later it starts whichever of the same cluster's nodes are not running. To upgrade, run the new release's\n" +
+			"`reprise cluster restart`, and then `reprise cluster finalize`.",
 		Example: "  reprise up --detach\n  reprise up --dir /srv/grid --replicas 5 --workers 8 --detach",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -64,6 +64,27 @@ func TestJobsRunThroughWrongClocks(t *testing.T) {
 	}
 }
 
+// A leader whose clock has stepped doubts the time until it has heard the other machines again. Its successor must not keep that doubt.
+func TestADoubtFromTheJournalNodesClocksAloneOutlivesNoLeader(t *testing.T) {
+	t.Parallel()
+	const jump, death = 1500 * time.Millisecond, 2 * time.Second
+	w := newWorld(1, nil)
+	w.calm, w.linger = true, 3*time.Second
+	doubted := func() bool { return w.journal.ledgers[model.ControlLane].Seal.Doubted }
+	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool { // Other machines report once a second.
+		_, isSample := msg.(*meshpb.ClockSample)
+		return !isSample || from.Node.Role() == model.Journal || w.net.Now() < jump || w.net.Now() > death
+	})
+	w.net.After(jump, func() { w.setClocks(year, w.machines()[:w.replicas/2+1]) })
+	var before, after bool
+	w.net.After(death, func() { before = doubted(); w.journals[0].Kill() })
+	w.net.After(death+time.Second, func() { w.journals[0].Start() })
+	w.net.After(death+3*time.Second, func() { after = doubted() })
+	if mustKeepPromises(t, w); !before || after {
+		t.Errorf("the time is in doubt when the leader dies: %t, and three seconds later: %t", before, after)
+	}
+}
+
 // That is what a pause of every virtual machine looks like.
 func TestJobsGoOnAndDevicesWaitWhileEveryClockIsAhead(t *testing.T) {
 	t.Parallel()

@@ -62,8 +62,8 @@ func (p *Pilot) Doubted() bool { return p.helm.doubted || p.outrun }
 
 func (p *Pilot) ownClock() ownClock { return ownClock{p.env.Self().Node, p.keeper.id, p.env.Now()} }
 
-// Inherit takes over the doubt of an earlier leader's seal.
-func (p *Pilot) Inherit(seal model.Seal) { p.helm.doubted = p.helm.doubted || seal.Doubted }
+// Inherit keeps the doubt of an earlier leader's seal until the clocks are known. One that must last longer comes with logical time itself.
+func (p *Pilot) Inherit(seal model.Seal) { p.outrun = seal.Doubted }
 
 func (p *Pilot) wallTime(seal model.Seal, topology *journalpb.Topology) (wallTime, time.Duration) {
 	p.keeper.watchForSleep()

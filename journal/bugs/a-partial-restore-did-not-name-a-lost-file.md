@@ -14,5 +14,8 @@ We also weighed reading pins, which list a claim's files, as a second record. Bu
 
 **Test.** `TestAFileStaysForItsSegmentAfterARestart`. The seed takes two minutes.
 
-**Limit.** With a tiny `keep_local` or a short disk, a claim still goes unnamed if it leaves while its lane's archiving stands still, or between a failed upload and the next. So does one in a segment that a restored cluster archives again.
-The file is in the archive all the same. Only a later loss of its claim goes unlisted.
+**Three more ways.** A claim also went unnamed if it left while its lane's archiving stood still, or between a failed upload and the next. Now a node remembers a claim that has left until its lane's archivers ask about a later span
+(`TestAFileThatHasLeftIsNamedByItsSegment`). And a restored cluster archives segments again without having their files, so a restore also reads the parent's receipts of those (`TestAFileThatOnlyAParentsReceiptNamesIsMissed`).
+
+**Limit.** A node forgets those claims when it stops, and remembers 65,536 at most. So one still goes unnamed if every holder also restarts before the receipt is written (`TestAFileThatHasLeftIsNamedAfterEveryHolderHasRestarted`, marked).
+Keeping them on disk would take a new kind of file, on disks that let the claim go for want of room. The file is in the archive all the same. Only a later loss of its claim goes unlisted.

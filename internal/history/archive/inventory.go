@@ -106,16 +106,14 @@ func (s *stocktaking) eachFile(ctx context.Context, extent []uint64) error {
 			return cmp.Or(looking.Wait(), err)
 		}
 		for number := holes.Skip(0); number < extent[lane] && ctx.Err() == nil; number = holes.Skip(number + 1) {
-			looking.Go(func() error {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				receipt, _, err := a.receipt(ctx, segmentID{lane, number})
-				if err != nil && !IsLoss(err) { // Damage is left to its readers.
-					return err
-				}
-				return s.lookFor(ctx, receipt.GetFiles())
-			})
+			looking.Go(func() error { return s.lookForNamed(ctx, a, segmentID{lane, number}) })
+		}
+		// A lineage archives its parent's last segments again, from nodes that may never have had their files.
+		for heir := a; heir != nil; _, heir = heir.descent() {
+			origin, parent := heir.descent()
+			for number := heir.inherited(lane); parent != nil && int(lane) < len(origin.Extent) && number < origin.Extent[lane]; number++ {
+				looking.Go(func() error { return s.lookForNamed(ctx, parent, segmentID{lane, number}) })
+			}
 		}
 	}
 	for some := range slices.Chunk(s.record.GetFiles(), mostNamed) {
@@ -131,6 +129,18 @@ func (s *stocktaking) eachFile(ctx context.Context, extent []uint64) error {
 		}
 	}
 	return looking.Wait()
+}
+
+// lookForNamed looks for the files that a receipt names.
+func (s *stocktaking) lookForNamed(ctx context.Context, holder *Archive, id segmentID) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	receipt, _, err := holder.receipt(ctx, id)
+	if err != nil && !IsLoss(err) && (holder == s.archive || !isGone(err)) { // Damage is left to its readers.
+		return err
+	}
+	return s.lookFor(ctx, receipt.GetFiles())
 }
 
 // lookInto looks for the files whose claims are in a job's folder. The receipts of earlier releases name none.

@@ -22,8 +22,6 @@ import (
 const (
 	// claimLag bounds how long after its time a claim can be acknowledged.
 	claimLag = 3 * piecePatience
-	// spanAwaited is more than an idle lane takes to close its next segment.
-	spanAwaited = 90 * time.Second
 	// A job that needs its files is asked about again after awaitedFor.
 	awaitedFor = time.Minute
 )
@@ -63,29 +61,6 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 		return nil, fmt.Errorf("only %d of lane %d's %d replicas %w", answers, segment.Lane, len(holders), archive.ErrFewHolders)
 	}
 	return slices.Sorted(maps.Keys(done)), nil
-}
-
-func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.FileClaims, error) {
-	found := new(historypb.FileClaims)
-	for _, c := range s.shelf.all() {
-		if c.Lane == span.Lane && span.From <= max(c.Time, c.askedAt.Load()) && c.Time <= span.Through {
-			found.Claims = append(found.Claims, c.FileClaim)
-			c.named.Store(true)
-		}
-	}
-	s.lastSpan.Store(&askedSpan{span.From, time.Now()})
-	return found, nil
-}
-
-type askedSpan struct {
-	from int64
-	at   time.Time
-}
-
-// awaitsReceipt reports whether a claim stays for its segment, whose receipt alone would make a restore miss it. That gives way to archivers which stand still.
-func (s *Store) awaitsReceipt(c *claim) bool {
-	last := s.lastSpan.Load()
-	return last != nil && !c.named.Load() && c.Time >= last.from && time.Since(last.at) < spanAwaited
 }
 
 // archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged. It passes over one that has expired.
@@ -215,6 +190,7 @@ func (s *Store) releaseClaim(ctx context.Context, c *claim, keep time.Duration) 
 		if wait, err = s.wait(ctx, c.FileClaim, keep); err != nil {
 			return err
 		} else if wait == 0 || waited {
+			s.departed.add(c)
 			s.shelf.changing.Lock()
 			defer s.shelf.changing.Unlock()
 			return s.shelf.drop(c, true)

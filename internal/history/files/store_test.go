@@ -22,6 +22,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
+	"github.com/reprise-grid/reprise/test/knownbug"
 	"github.com/reprise-grid/reprise/test/tier"
 )
 
@@ -274,6 +275,58 @@ func TestAFileStaysForItsSegmentAfterARestart(t *testing.T) {
 	if c.must(c.nodes[0].release(t.Context())); len(c.nodes[0].shelf.all()) > 0 {
 		t.Error("the file stays once it is named")
 	}
+}
+
+// leaveUnnamed has every node let a file go while its segment has no receipt.
+func leaveUnnamed(t *testing.T, why func(*cluster, *historypb.Summary)) (*cluster, *historypb.Summary) {
+	objects, release := store.NewMemory()
+	t.Cleanup(release)
+	kept, err := archive.Open(objects.Location())
+	c := newCluster(t, Config{Archive: kept, KeepLocal: time.Nanosecond})
+	c.must(err)
+	c.must(c.nodes[0].save(alice, small))
+	segment := &historypb.Summary{Lane: 1, End: &historypb.Position{Time: time.Now().UnixNano()}}
+	why(c, segment)
+	for _, n := range c.nodes {
+		if c.must(n.release(t.Context())); len(n.shelf.all()) > 0 {
+			t.Fatalf("node %d keeps the file", n.config.Self)
+		}
+	}
+	return c, segment
+}
+
+func (c *cluster) wantNamed(t *testing.T, segment *historypb.Summary, count int) {
+	t.Helper()
+	named, err := c.nodes[0].Secure(t.Context(), segment)
+	if c.must(err); len(named) != count {
+		t.Errorf("the receipt would name %d files, and not %d", len(named), count)
+	}
+}
+
+func TestAFileThatHasLeftIsNamedByItsSegment(t *testing.T) {
+	for name, why := range map[string]func(*cluster, *historypb.Summary){
+		"the archivers stand still": func(*cluster, *historypb.Summary) {},
+		"an upload has failed":      func(c *cluster, segment *historypb.Summary) { c.must(c.nodes[0].secure(t.Context(), segment)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, segment := leaveUnnamed(t, why)
+			later := &historypb.Position{Time: time.Now().Add(2 * claimLag).UnixNano()}
+			c.wantNamed(t, &historypb.Summary{Lane: 2, Start: later, End: later}, 0)
+			c.wantNamed(t, segment, 1)
+			// The nodes forget it once its own lane's archivers have gone on.
+			c.wantNamed(t, &historypb.Summary{Lane: 1, Start: later, End: later}, 0)
+			c.wantNamed(t, segment, 0)
+		})
+	}
+}
+
+func TestAFileThatHasLeftIsNamedAfterEveryHolderHasRestarted(t *testing.T) {
+	knownbug.Fails(t, "would name 0 files")
+	c, segment := leaveUnnamed(t, func(*cluster, *historypb.Summary) {})
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.wantNamed(t, segment, 1)
 }
 
 func TestASweptFileIsNotArchivedAgainByANodeThatHasYetToHearOfTheRecord(t *testing.T) {

@@ -137,6 +137,11 @@ The proof does not cover mounts that the machine lists. Of those, nodes heed onl
 Two histories differ in a job that the grid has forgotten, and that the logs have left to the archive. Without that and the catalogs, the nodes' folders differ only in hashes. So a list fails, or is wrong in one of them.
 `TestNewJobsHaveAHistoryAfterARecoveryThatLeftNoIndexAndNoArchive` demands the failure.
 
+## An input on no running replica
+
+A job ends with the value of a message, and every replica of its lane goes down before that is archived. Lane 0 holds the job's end and its hash, and all later epochs of every lane rest on those. A replay must derive both from the message.
+That is in no archive, and cannot be had from a hash. So a restore [ends every lane there](stalled-lanes.md#what-is-still-lost), or does not replay. `TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone` is marked, and the restore says what it gives up.
+
 ## One id in two restores
 
 Two restores from one archive neither write to it nor hear of each other, so they differ only in what they draw. Ids are finite, so two independent draws may meet. Longer ids would only lower [the odds](bugs/an-id-meant-another-job.md).

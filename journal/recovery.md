@@ -25,7 +25,7 @@ be hours. The plan instead takes each lane's best log, and cuts only what rests 
 | A stamp | The inputs in the sender's lane that caused it |
 
 That goes round until nothing moves, and leaves logs that a crash could have left. If a lane then ends before the archive's cut,
-the whole cluster goes back to that. If a lane has no log and there is no archive, every node refuses, since the cut would be at that lane's birth.
+or [far before what it has of a stall](stalled-lanes.md#the-rules), the whole cluster goes back to that. If a lane has no log and there is no archive, every node refuses, since the cut would be at that lane's birth.
 
 No log shows whether its last epoch holds the cause of a crossing that another lane has stamped. So the node with that log
 [runs the senders](bugs/crossing-outlives-its-cause.md), and leaves the epoch open: what they send then, they send whatever follows.

@@ -37,7 +37,12 @@ every stamp of a crossing from a tail's epochs is checked by running its sender,
 If every replica of the lane went down at once, there is no tail. The restore then **remakes** the lost epochs through the last settled one: markers and decisions from the grid, and digests from the cells, run with no input.
 They count only as far as they give the saved hashes, and their crossings balance. That covers a lane that is empty, idle, or driven by timers.
 
-A restore that is not beside a stall takes the old path. One path for all would lose a few epochs less, and would put every restore through the new code.
+Any other restore takes the old path. One path for all would lose a few epochs less, and would put every restore through the new code.
+
+Two more places compared histories by their verified epoch, which says nothing beside a stall:
+
+- **A recovery** whose logs lack some archived segment [fits the archive too](bugs/a-recovery-preferred-a-log-to-a-longer-archive.md), and goes back to it if that gains a longer stretch than it costs.
+- **A new lineage** is [read as it began](bugs/a-second-restore-lost-the-stall.md) until it has archived again all that it kept of the stall.
 
 ## Results
 
@@ -54,9 +59,19 @@ In the last run the ring went on, and all 19,358 epochs replayed.
 ## What is still lost
 
 If a stalled lane took an input in its last seconds that no running replica holds, the hashes and stamps after it rest on something that is gone. Lane 0 is cut there, and so every lane is. That needs all its replicas down at once, or only lagging ones left.
-A recovery from the nodes' disks has the same limit. The restore prints where each lane ends.
+A recovery from the nodes' disks has the same limit. The restore prints where each lane ends, and how much more the archive has. With calls between two lanes, and all replicas of one killed 40 s before the site,
+the sound lane lost 646 of 768 acknowledged messages.
 
-A recovery returns to the archive only if some log lacks the archive's last *verified* epoch. A log from the middle of a stall is taken as it is.
+We looked for a way round, and built none:
+
+| Way | Why not |
+|---|---|
+| Keep the later entries, and hash the epochs again without the lost input | It serves only if the input had no effect outside its lane. A job that ends, books or calls has one, and that stamp would have no cause, so [no replay would match](limits.md#an-input-on-no-running-replica). |
+| Remake the lane's stamps from their senders, as its markers are remade | Nothing else records in which epoch and order the lane took them, and a client's input has no sender to run. |
+| Have the workers hand over what they were fed | It would serve while a worker outlives the replicas. But workers would have to keep every input until it is archived, and gain a way into the archive. |
+| Hash an epoch only once it is archived | Every hash, and all that waits for one, would come 5 s later and depend on the store. |
+
+A replica that starts again before the site is lost archives its tail, even without a majority.
 
 ## Cost
 
@@ -65,3 +80,5 @@ The first node needs room for all lanes from their checkpoints, and runs the sen
 ## Tests
 
 `TestAStalledLaneCostsTheOthersNoInput` stalls a busy, an empty and a ticking lane on real nodes. It wants every acknowledged message back, a ring that loses and repeats no hop, a job with a window terminated, balanced crossings and a clean replay.
+
+The lineages' generator reaches this code in a few seeds of a thousand. Its checkpoints are noise, so there the remaking logs that it fails.

@@ -136,12 +136,15 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		if end.Unverified != nil {
 			result["unverified"] = end.Unverified
 		}
+		if end.GivenUp != nil {
+			result["given_up"] = end.GivenUp
+		}
 		return json.NewEncoder(command.OutOrStdout()).Encode(result)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
 		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\n%sWhat the old cluster did after that is not in it.\n"+
-			"Repeat any later unshare, hold, revocation or removal of a node.\n",
-		end.Epoch, at, hash, end.Unverified)
+			"Repeat any later unshare, hold, revocation or removal of a node.\n%s",
+		end.Epoch, at, hash, end.Unverified, end.GivenUp)
 	if err == nil && end.Losses != nil {
 		_, err = fmt.Fprint(command.OutOrStdout(), end.Losses)
 	}

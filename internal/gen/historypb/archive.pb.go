@@ -416,7 +416,9 @@ type Origin struct {
 	// What the parent had lost, as the operator has accepted.
 	Lost []*Hole `protobuf:"bytes,14,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The names of the claims and the extracts that it had lost, likewise.
-	LostObjects   []string `protobuf:"bytes,15,rep,name=lost_objects,json=lostObjects,proto3" json:"lost_objects,omitempty"`
+	LostObjects []string `protobuf:"bytes,15,rep,name=lost_objects,json=lostObjects,proto3" json:"lost_objects,omitempty"`
+	// If the extent goes on for long after that epoch, as beside a stalled lane: the last of its entries that each lane has kept.
+	Kept          []uint64 `protobuf:"varint,127,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *Origin) GetLost() []*Hole {
 func (x *Origin) GetLostObjects() []string {
 	if x != nil {
 		return x.LostObjects
+	}
+	return nil
+}
+
+func (x *Origin) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -802,7 +811,7 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12\x16\n" +
-	"\x06undone\x18\x04 \x01(\rR\x06undone\"\xfb\x03\n" +
+	"\x06undone\x18\x04 \x01(\rR\x06undone\"\x8f\x04\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x1a\n" +
 	"\bsegments\x18\x02 \x03(\x04R\bsegments\x12\x14\n" +
@@ -819,7 +828,8 @@ const file_reprise_history_v1_archive_proto_rawDesc = "" +
 	"\bas_begun\x18\f \x01(\bR\aasBegun\x12\x14\n" +
 	"\x05ended\x18\r \x03(\tR\x05ended\x12,\n" +
 	"\x04lost\x18\x0e \x03(\v2\x18.reprise.history.v1.HoleR\x04lost\x12!\n" +
-	"\flost_objects\x18\x0f \x03(\tR\vlostObjects\"\x85\x01\n" +
+	"\flost_objects\x18\x0f \x03(\tR\vlostObjects\x12\x12\n" +
+	"\x04kept\x18\x7f \x03(\x04R\x04kept\"\x85\x01\n" +
 	"\tTableCopy\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
 	"\bsegments\x18\x02 \x01(\x04R\bsegments\x12\x12\n" +

@@ -23,7 +23,7 @@ const (
 	mostNamed = 20
 )
 
-// Check reads every byte of an extent's segments, every pack that their checkpoints name and all that the horizon's record names, and looks for every file.
+// Check reads every byte of an extent's segments and of the tails that a restore would take, every pack that their checkpoints name and all that the horizon's record names, and looks for every file.
 // Its error names what is damaged.
 // A replay reads much less than a restore or a job's log may need.
 func (a *Archive) Check(ctx context.Context, extent []uint64) error {
@@ -42,6 +42,15 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 		damage  []error
 		checked sync.Map
 	)
+	noteDamage := func(err error) error {
+		if !errors.Is(err, errDamaged) && !errors.Is(err, ErrMissing) && !errors.Is(err, packs.ErrLost) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		damage = append(damage, err)
+		return nil
+	}
 	checking, ctx := errgroup.WithContext(ctx)
 	checking.SetLimit(checkedAtOnce)
 	for lane, count := range extent {
@@ -51,15 +60,11 @@ func (a *Archive) Check(ctx context.Context, extent []uint64) error {
 		}
 		for number := holes.Skip(0); number < count; number = holes.Skip(number + 1) {
 			checking.Go(func() error {
-				err := a.checkSegment(ctx, segmentID{model.LaneID(lane), number}, begins.GetEpoch(), &checked)
-				if !errors.Is(err, errDamaged) && !errors.Is(err, ErrMissing) && !errors.Is(err, packs.ErrLost) {
-					return err
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				damage = append(damage, err)
-				return nil
+				return noteDamage(a.checkSegment(ctx, segmentID{model.LaneID(lane), number}, begins.GetEpoch(), &checked))
 			})
+		}
+		if cut.Overhangs {
+			checking.Go(func() error { return noteDamage(a.checkTail(ctx, model.LaneID(lane), count)) })
 		}
 	}
 	err = checking.Wait()

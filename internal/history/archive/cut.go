@@ -22,8 +22,9 @@ type Cut struct {
 	Epoch model.Epoch
 	// Topology is the latest in the archive.
 	Topology *journalpb.Topology
-	// Ends holds each lane's last archived entry.
-	Ends []uint64
+	// Ends holds each lane's last archived entry, and Times the time of its epoch.
+	Ends  []uint64
+	Times []int64
 	// Lag is set if some lane ends so long before the hashes, or the control lane so long before another, that the rest of it must be missing.
 	Lag error
 	// Overhangs says that the control lane goes on for long after Epoch, as it does while another is stalled.
@@ -64,6 +65,7 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 			cut.Epoch = model.Epoch(at.GetChainedEpoch())
 		}
 		cut.Epoch, cut.Ends = min(cut.Epoch, model.Epoch(max(whole, config.AfterEpoch))), append(cut.Ends, at.GetIndex())
+		cut.Times = append(cut.Times, at.GetTime())
 	}
 	// Damage is left to its readers.
 	if cut.Epoch, err = a.vouchedThrough(ctx, extent, cut.Epoch); err != nil && !errors.Is(err, errDamaged) {
@@ -78,6 +80,16 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 	}
 	cut.Overhangs = err == nil && rules.Of(next).ArchivesUnverified() && time.Duration(ends[model.ControlLane].GetTime()-int64(next.Time)) > leastOverhang
 	return cut, nil
+}
+
+// lacks reports whether some lane ends before the entry that is given for it.
+func (c Cut) lacks(entries []uint64) bool {
+	for lane, entry := range entries {
+		if lane >= len(c.Ends) || c.Ends[lane] < entry {
+			return true
+		}
+	}
+	return false
 }
 
 // hashedEnd returns the time of the last epoch that the control lane has hashed. Every lane has got that far, even one that then stalled.
@@ -154,13 +166,14 @@ func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 	}
 	origin, _ := a.descent()
 	latest := &historypb.Origin{Lineage: a.Lineage(), Lost: a.lost}
+	var cut Cut
 	if latest.Extent, err = a.Extent(ctx); err == nil {
-		var cut Cut
 		cut, err = a.CutAt(ctx, latest.Extent)
 		latest.Epoch = uint64(cut.Epoch)
 	}
 	// After a recovery or a restore each lane inherits only the segments that its log lacks, and takes a while to archive the rest again.
-	if max(returned.GetEpoch(), origin.GetEpoch()) > latest.Epoch && (err == nil || errors.Is(err, ErrEmpty)) {
+	behind := max(returned.GetEpoch(), origin.GetEpoch()) > latest.Epoch || cut.lacks(origin.GetKept())
+	if behind && (err == nil || errors.Is(err, ErrEmpty)) {
 		began := cmp.Or(returned, origin)
 		return &historypb.Origin{Lineage: a.Lineage(), Epoch: began.Epoch, Extent: began.Extent, Forks: returned.GetForks(), AsBegun: returned == nil, Lost: a.lost}, nil
 	}

@@ -60,7 +60,7 @@ func (a *Archive) locate(ctx context.Context, origin *historypb.Origin) (*histor
 		if found, err := locateIn(ctx, located); found || err != nil {
 			// What the parent had when the recovery was planned is read with the same forks.
 			if located.Lineage == origin.Lineage && slices.Equal(located.Forks, origin.Forks) {
-				located.Epoch, located.Extent = origin.Epoch, origin.Extent
+				located.Epoch, located.Extent, located.Kept = origin.Epoch, origin.Extent, origin.Kept
 			}
 			return located, err
 		}

@@ -170,3 +170,12 @@ func (a *Archive) Tail(ctx context.Context, lane model.LaneID, segments uint64, 
 	}
 	return tail.Entries, err
 }
+
+// checkTail reads the best tail that follows so many of a lane's segments, if there is one.
+func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, segments uint64) error {
+	last, err := a.BestTail(ctx, lane, segments)
+	if err == nil && last != nil {
+		_, err = a.Tail(ctx, lane, segments, last)
+	}
+	return err
+}

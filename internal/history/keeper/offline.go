@@ -25,6 +25,8 @@ type Archived struct {
 	Topology *journalpb.Topology
 	// At names the lineage that is read, and its state.
 	At *historypb.Origin
+	// Cut is where its lanes end.
+	Cut archive.Cut
 }
 
 // OpenArchive reads an archive, and never writes to it. dir is a folder for the indexes.
@@ -71,7 +73,7 @@ func openArchive(ctx context.Context, config Config, at *historypb.Origin) (*Arc
 	if err := k.FollowHorizon(ctx); err != nil {
 		return nil, errors.Join(err, k.Close())
 	}
-	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, At: at}, nil
+	return &Archived{Keeper: k, End: cut.Epoch, Topology: topology, At: at, Cut: cut}, nil
 }
 
 // Index returns the index of a lane that began before End.

@@ -51,6 +51,15 @@ func TestALaneThatIsCutAtASegmentsEndIsArchived(t *testing.T) {
 	playAsFound(t, 620003621)
 }
 
+// One entry has the hash of the last verified epoch, and later ones that rest on what a stalled lane has not archived.
+func TestARestoreBesideAStallKeepsTheHashThatItNames(t *testing.T) {
+	for _, seed := range []uint64{2701092201818, 2701092201928} {
+		for _, v := range RunSeeds(t.Context(), seed, 1).Violations {
+			t.Errorf("seed %d breaks %q: %s", seed, v.Rule, v.Detail)
+		}
+	}
+}
+
 func TestASeedRepeats(t *testing.T) {
 	tier.Long(t)
 	// Stores in memory are numbered across runs, so an object that names one differs.

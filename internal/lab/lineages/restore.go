@@ -12,7 +12,7 @@ import (
 // restore begins another site from the archive, as a drill or for good. The worker keeps its folder, and so may a journal node that is left out.
 func (w *world) restore() {
 	old, archived := w.site, w.survey(w.site)
-	options := restore.Options{From: old.store.Location(), Setting: archiveSetting, Topology: w.founding, Cluster: clusterID, Rand: w.draws}
+	options := restore.Options{From: old.store.Location(), Setting: archiveSetting, Topology: w.founding, Cluster: clusterID, Rand: w.draws, Log: w.log}
 	if w.oneIn(2) {
 		options.Lineage = pick(w, archived).ID
 	}

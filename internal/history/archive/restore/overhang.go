@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
 	"math"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -23,44 +21,6 @@ import (
 
 // trialFolder, in the planner's folder, holds those logs.
 const trialFolder = staging + "/trial"
-
-// Unverified says how far each lane goes on after the hashes, from the control lane.
-type Unverified struct {
-	Lanes []LaneEnd `json:"lanes"`
-}
-
-// LaneEnd is a lane's last epoch. It is zero if the lane has none.
-type LaneEnd struct {
-	Epoch model.Epoch `json:"epoch"`
-	Time  time.Time   `json:"time,omitzero"`
-}
-
-func unverifiedIn(plan *historypb.RecoveryPlan) *Unverified {
-	if len(plan.Overhangs) == 0 {
-		return nil
-	}
-	u := &Unverified{Lanes: make([]LaneEnd, len(plan.Overhangs))}
-	for lane, overhang := range plan.Overhangs {
-		if last := overhang.Last; last.Epoch > 0 {
-			u.Lanes[lane] = LaneEnd{model.Epoch(last.Epoch), time.Unix(0, last.Time)}
-		}
-	}
-	return u
-}
-
-func (u *Unverified) String() string {
-	if u == nil {
-		return ""
-	}
-	var text strings.Builder
-	text.WriteString("A lane had stalled, so the history goes on unverified. The new cluster verifies the rest once it runs.\n")
-	for lane, end := range u.Lanes {
-		if end.Epoch > 0 {
-			fmt.Fprintf(&text, "Lane %d ends in epoch %d, sealed at %s.\n", lane, end.Epoch, end.Time.Format(time.RFC3339Nano))
-		}
-	}
-	return text.String()
-}
 
 // copyLane keeps a lane's entries as they are, through its overhang.
 func (s *source) copyLane(ctx context.Context, w *laneWriter, plan lanePlan, overhang *historypb.Overhang) (err error) {
@@ -102,15 +62,14 @@ func (s *source) segments(lane model.LaneID) uint64 {
 }
 
 // overhangs returns what each lane keeps beyond the last verified epoch, or nil if the lanes end with that. If partial is set, it does without objects that are lost.
-func (s *source) overhangs(ctx context.Context, partial bool) (_ []*historypb.Overhang, err error) {
-	cut, err := s.Archive().CutAt(ctx, s.At.Extent)
-	if err != nil || !cut.Overhangs {
-		return nil, err
+func (s *source) overhangs(ctx context.Context, partial bool, log *slog.Logger) (_ []*historypb.Overhang, err error) {
+	if !s.Cut.Overhangs {
+		return nil, nil
 	}
 	if err := s.files.RemoveAll(trialFolder); err != nil {
 		return nil, err
 	}
-	t := &trial{source: s, folder: disk.Sub(s.files, trialFolder)}
+	t := &trial{source: s, logger: log, folder: disk.Sub(s.files, trialFolder)}
 	if t.log, err = wal.Open(t.folder, wal.Options{}); err != nil {
 		return nil, err
 	}
@@ -121,6 +80,41 @@ func (s *source) overhangs(ctx context.Context, partial bool) (_ []*historypb.Ov
 	return t.overhangs, err
 }
 
+// keptOf returns the last entry that each lane keeps of its archived segments, given their ends and its own.
+func keptOf[Last interface{ GetIndex() uint64 }, End interface{ GetLast() Last }](archived []uint64, ends []End) (kept []uint64) {
+	for lane := range min(len(archived), len(ends)) {
+		kept = append(kept, min(archived[lane], ends[lane].GetLast().GetIndex()))
+	}
+	return kept
+}
+
+// checkOverhang returns errShort if some log ends further before a restore would than any ends after it.
+func (r *Recovery) checkOverhang(ctx context.Context, b backup, logs []*historypb.ReachResponse) error {
+	// Fitting the archive's lanes takes long, and logs that have all its segments need none of that.
+	if slices.Equal(keptOf(b.overhang, logs), b.overhang) {
+		return nil
+	}
+	from, err := openSource(ctx, r.Archive, b.at, r.FS)
+	if archive.IsLoss(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer from.Close()
+	overhangs, err := from.overhangs(ctx, true, r.Log)
+	var gain, cost int64
+	for lane := range min(len(overhangs), len(logs)) {
+		if restored := overhangs[lane].Last; restored.Epoch > 0 {
+			logged := slices.Max(append([]int64{0}, logs[lane].Times...))
+			gain, cost = max(gain, restored.Time-logged), max(cost, logged-restored.Time)
+		}
+	}
+	if err == nil && gain > cost {
+		return errShort
+	}
+	return err
+}
+
 var errNoFit = errors.New("the lanes do not fit together after their last verified epoch")
 
 // trial is all that an archive has of each lane, as logs.
@@ -128,6 +122,7 @@ type trial struct {
 	*source
 	folder disk.FS
 	log    *wal.Log
+	logger *slog.Logger
 	// The rest is by lane. ends has the last entry that is archived, and doubted the packed stamps of what was sent from the lane's tail.
 	overhangs []*historypb.Overhang
 	ends      []uint64
@@ -155,6 +150,9 @@ func (t *trial) run(ctx context.Context, partial bool) error {
 		return err
 	}
 	ends, err := fit(ctx, t.Topology, whole, t)
+	if err == nil {
+		err = t.checkHashed(ends[model.ControlLane].Last.Index)
+	}
 	for lane := 0; err == nil && lane < len(ends); lane++ {
 		err = t.keep(model.LaneID(lane), ends[lane].Last.Index)
 	}
@@ -223,6 +221,20 @@ func (t *trial) reach(ctx context.Context, limits *historypb.ReachRequest) (*his
 func (t *trial) examine(ctx context.Context, request *historypb.ExamineRequest) (*historypb.ExamineResponse, error) {
 	request.Stamps = slices.Concat(request.Stamps, t.doubted[request.Lane])
 	return laneLog{t.log, model.LaneID(request.Lane)}.examine(ctx, t.folder, request)
+}
+
+// checkHashed fails if the control lane, ending with an entry, would lack the hash of the last verified epoch. That may share its entry with later ones.
+func (t *trial) checkHashed(last uint64) error {
+	limits := &historypb.ReachRequest{HashOf: uint64(t.End)}
+	for entry, err := range t.log.Range(model.ControlLane, t.log.First(model.ControlLane), last+1) {
+		if err != nil {
+			return err
+		}
+		if step, err := readStep(entry.Data, limits, nil); err != nil || step.hash != nil {
+			return err
+		}
+	}
+	return errNoFit
 }
 
 // keep ends a lane's overhang with an entry. It fails if that would keep less than a cut at the last verified epoch does.

@@ -36,6 +36,8 @@ type backup struct {
 	topology *journalpb.Topology
 	// needs has the entry that each lane must keep, so as to give up nothing through the cut.
 	needs []uint64
+	// overhang has each lane's last archived entry, if the archive goes on for long after the cut.
+	overhang []uint64
 	// untaken is why it could not be given its heirs' horizon. That is ErrSwept if they have deleted it all.
 	untaken error
 }
@@ -56,6 +58,9 @@ func (r *Recovery) readBackup(ctx context.Context, lineage string) (b backup, _ 
 		return b, err
 	}
 	b = backup{at: at, topology: cut.Topology, needs: make([]uint64, len(at.Extent))}
+	if cut.Overhangs {
+		b.overhang = cut.Ends
+	}
 	for lane := range b.needs {
 		if _, b.needs[lane], err = kept.SealOf(ctx, at, model.LaneID(lane), at.Epoch+1); err != nil {
 			return b, err
@@ -128,6 +133,9 @@ func (r *Recovery) planCuts(ctx context.Context, s survey, b backup) (*historypb
 		}
 		cuts = append(cuts, s.released(lane, end.Last.GetIndex()))
 	}
+	if err := r.checkOverhang(ctx, b, ends); err != nil {
+		return plan, err
+	}
 	s.markSetBack(plan)
 	control := ends[model.ControlLane]
 	if control.Topology.GetVersion() > s.topology.Version {
@@ -146,6 +154,7 @@ func (r *Recovery) planCuts(ctx context.Context, s survey, b backup) (*historypb
 	// Until the new lineage has archived as much again, a restore of it goes by what the archive holds now.
 	if continues && !b.at.AsBegun {
 		plan.Origin.Epoch, plan.Origin.Extent, plan.Origin.Forks = b.at.Epoch, b.at.Extent, b.at.Forks
+		plan.Origin.Kept = keptOf(b.overhang, ends)
 	}
 	return plan, nil
 }
@@ -258,7 +267,7 @@ func (r *Recovery) planReturn(ctx context.Context, s survey, b backup, plan *his
 	} else if err != nil {
 		return err
 	}
-	if plan.Overhangs, err = from.overhangs(ctx, true); err != nil {
+	if plan.Overhangs, err = from.overhangs(ctx, true, r.Log); err != nil {
 		return err
 	}
 	return from.plan(ctx, plan, s.topology)

@@ -82,6 +82,7 @@ func (s *source) plan(ctx context.Context, plan *historypb.RecoveryPlan, wanted 
 	before, err := s.Archive().Origin(ctx)
 	plan.Topology, plan.FromArchive = next, true
 	plan.Origin = proto.CloneOf(s.At)
+	plan.Origin.Kept = keptOf(s.Cut.Ends, plan.Overhangs)
 	plan.Origin.FirstTokens, plan.Origin.Ended = slices.Clone(before.GetFirstTokens()), before.GetEnded()
 	for _, lane := range s.lanes {
 		plan.Origin.Segments = append(plan.Origin.Segments, lane.inherited)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -62,7 +61,7 @@ func (t *trial) remake(ctx context.Context) error {
 	if err := t.derive(ctx, lanes, last.Settled); ctx.Err() != nil || errors.Is(err, history.ErrNoArchive) {
 		return cmp.Or(err, ctx.Err())
 	} else if err != nil {
-		slog.Warn("the last epochs of a stalled lane cannot be made again, so what rests on them is given up", "error", err)
+		t.logger.Warn("the last epochs of a stalled lane cannot be made again, so what rests on them is given up", "error", err)
 	}
 	differs, err := t.firstOtherHash(ctx, lanes)
 	if err != nil {

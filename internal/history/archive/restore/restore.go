@@ -68,6 +68,8 @@ type Options struct {
 	Partial bool
 	// Copy gives the new archive its own copy of the history. Otherwise the new cluster goes on reading From.
 	Copy bool
+	// Log, if set, is used in place of the default.
+	Log *slog.Logger
 }
 
 // End says where a restored history is verified through. Later inputs of the old cluster are lost, but for the unverified.
@@ -79,6 +81,8 @@ type End struct {
 	Losses *Losses
 	// Unverified is nil unless a stalled lane held the hashes back, and the history goes on after them.
 	Unverified *Unverified
+	// GivenUp is nil unless the archive has much more of some lanes than can be restored.
+	GivenUp *GivenUp
 }
 
 // Node restores one journal node.
@@ -89,6 +93,7 @@ func Node(ctx context.Context, o Options) (End, error) {
 	if err := cmp.Or(archive.CheckLocation(o.From), archive.CheckLocation(o.Archive)); err != nil {
 		return End{}, err
 	}
+	o.Log = cmp.Or(o.Log, slog.Default())
 	if o.FS == nil {
 		dir, err := disk.OpenDir(o.Dir)
 		if err != nil {
@@ -116,7 +121,7 @@ func Node(ctx context.Context, o Options) (End, error) {
 	if err := o.FS.RemoveAll(staging); err != nil {
 		return End{}, err
 	}
-	record, err := identity.Anew(identity.Config{Self: o.Node, Disk: o.FS, ID: o.Cluster, Founding: o.Topology, Archive: o.Setting, Log: slog.Default()})
+	record, err := identity.Anew(identity.Config{Self: o.Node, Disk: o.FS, ID: o.Cluster, Founding: o.Topology, Archive: o.Setting, Log: o.Log})
 	if err != nil {
 		return End{}, err
 	}
@@ -176,6 +181,7 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 		}
 	}
 	end.Losses, end.Unverified = from.losses(ctx, gap, lacks), unverifiedIn(plan)
+	end.GivenUp = givenUp(from.Cut, end)
 	return end, stage(o.FS, plan, func(log *wal.Log) (bool, error) { return false, builder.writeLog(ctx, log) })
 }
 
@@ -250,7 +256,7 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 	plan := &historypb.RecoveryPlan{Term: 1, Lineage: archive.NewLineage(cmp.Or(o.Rand, rand.Reader)), Parent: o.Lineage, Parties: []uint32{uint32(o.Node)}}
 	var err error
 	if plan.Overhangs = begun.GetOverhangs(); begun == nil {
-		if plan.Overhangs, err = from.overhangs(ctx, o.Partial); err != nil {
+		if plan.Overhangs, err = from.overhangs(ctx, o.Partial, o.Log); err != nil {
 			return nil, suggestPartial(err, o.Partial)
 		}
 	}
@@ -291,10 +297,9 @@ func withLanes(founding *journalpb.Topology, count int) *journalpb.Topology {
 }
 
 // end says where the archive's history ends. Unless partial is set, no lane may lack its last segments.
-func (s *source) end(ctx context.Context, partial bool) (End, error) {
-	cut, err := s.Archive().CutAt(ctx, s.At.Extent)
-	if err == nil && !partial {
-		err = cmp.Or(s.Archive().CheckEnds(ctx), cut.Lag)
+func (s *source) end(ctx context.Context, partial bool) (_ End, err error) {
+	if !partial {
+		err = cmp.Or(s.Archive().CheckEnds(ctx), s.Cut.Lag)
 	}
 	if errors.Is(err, archive.ErrPartial) {
 		return End{}, fmt.Errorf("%w. To restore only through epoch %d, add --partial", err, s.End)

@@ -1,17 +1,24 @@
 package restore_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const (
@@ -136,4 +143,150 @@ func TestAStalledLaneCostsTheOthersNoInput(t *testing.T) {
 			}
 		})
 	}
+}
+
+// stall is a cluster in which one lane has stalled, beside a job that counts messages in another.
+type stall struct {
+	*nodetest.Cluster
+	t        *testing.T
+	counting *reprisev1.Job
+	sent     int
+}
+
+var stallShape = local.Shape{Journals: 9, Replicas: 3, Workers: 2, Archive: "archive"}
+
+// beginStall calls last just before so many replicas stop. It returns once the archive goes on for long after that.
+func beginStall(t *testing.T, down int, last func(*stall)) *stall {
+	s := &stall{Cluster: nodetest.New(t, stallShape), t: t}
+	s.Start(s.Nodes()...)
+	s.counting = submitIn(t, s.Cluster, soundLane, counter)
+	awaitLanesArchived(t, s.Cluster, time.Now().Add(time.Second), model.ControlLane, stalledLane)
+	last(s)
+	s.Stop(replicasOf(s.Cluster, stalledLane)[:down]...)
+	s.goOn(5 * time.Second)
+	return s
+}
+
+// goOn sends messages, and waits until the archive has them and so much more.
+func (s *stall) goOn(more time.Duration) {
+	sendTo(s.t, s.Cluster, s.counting, 10)
+	s.sent += 10
+	awaitLanesArchived(s.t, s.Cluster, time.Now().Add(more), model.ControlLane, soundLane)
+}
+
+// restore stops the cluster, and takes another in its place.
+func (s *stall) restore() restore.End {
+	s.Stop(s.Nodes()...)
+	old, shape := s.ArchiveLocation(), stallShape
+	shape.Journals, shape.Lanes = 3, 3
+	s.Cluster = nodetest.New(s.t, shape)
+	return restoreAll(s.t, s.Cluster, old, func() {})
+}
+
+func (s *stall) wantEveryMessage() {
+	s.Start(s.Nodes()...)
+	_, err := s.Client.Finish(s.t.Context(), s.counting.Id)
+	noError(s.t, err)
+	last := s.Wait(s.counting)
+	if last.Result.GetJson() != fmt.Sprint(s.sent) {
+		s.t.Errorf("of %d acknowledged messages, the job has had %s", s.sent, last.Result.GetJson())
+	}
+	awaitHashed(s.t, s.Cluster, last.EndEpoch)
+	wantReplay(s.t, s.History())
+}
+
+func TestARecoveryPrefersTheArchiveToALogFromTheMiddleOfAStall(t *testing.T) {
+	t.Parallel()
+	s := beginStall(t, 2, func(*stall) {})
+	sound := replicasOf(s.Cluster, soundLane)
+	s.Stop(sound[0])
+	s.goOn(10 * time.Second)
+	destroy(t, s.Cluster, sound[1:]...)
+	s.AcceptLoss = true
+	s.wantEveryMessage()
+}
+
+func TestARestoredClusterIsRestoredWholeBeforeItHasArchivedTheStallAgain(t *testing.T) {
+	t.Parallel()
+	s := beginStall(t, 2, func(*stall) {})
+	s.goOn(0)
+	end := s.restore()
+	if end.GivenUp != nil {
+		t.Errorf("the restore has given up %v", end.GivenUp)
+	}
+	s.Start(s.Nodes()...)
+	awaitLanesArchived(t, s.Cluster, end.Unverified.Lanes[model.ControlLane].Time, model.ControlLane, soundLane, stalledLane)
+	s.Stop(s.Nodes()...)
+
+	// A slow store has yet to take the sound lane's last segment of the stall.
+	origin, err := s.OpenArchive().Origin(t.Context())
+	noError(t, err)
+	s.unarchive(soundLane, origin.Extent[soundLane]-1)
+	s.restore()
+	s.wantEveryMessage()
+}
+
+func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
+	t.Parallel()
+	s := beginStall(t, 2, func(*stall) {})
+	var tails []string
+	historytest.Eventually(t, "a tail", func() bool {
+		tails, _ = filepath.Glob(filepath.Join(s.ArchivePrefix(), fmt.Sprint("lane-", stalledLane), "*.tail-*"))
+		return len(tails) > 0
+	})
+	s.Stop(s.Nodes()...)
+	noError(t, check(t, s.ArchiveLocation()))
+	for _, tail := range tails {
+		noError(t, os.Truncate(tail, 20))
+	}
+	if err := check(t, s.ArchiveLocation()); !archive.IsLoss(err) || !strings.Contains(err.Error(), ".tail-") {
+		t.Errorf("with a damaged tail: %v", err)
+	}
+}
+
+// unarchive leaves the archive as if it had been given only so many of a lane's segments.
+func (s *stall) unarchive(lane model.LaneID, segments uint64) {
+	noError(s.t, os.Remove(filepath.Join(s.ArchivePrefix(), fmt.Sprint("end-", lane))))
+	objects, err := filepath.Glob(filepath.Join(s.ArchivePrefix(), fmt.Sprint("lane-", lane), "*"))
+	noError(s.t, err)
+	for _, object := range objects {
+		if filepath.Base(object) >= fmt.Sprintf("%012d", segments) {
+			noError(s.t, os.Remove(object))
+		}
+	}
+}
+
+// loseAnInput stalls a lane whose last input is on no running replica, and has had its effect in the control lane.
+func loseAnInput(t *testing.T) *stall {
+	var before *historypb.Summary
+	s := beginStall(t, 3, func(s *stall) {
+		job := submitIn(t, s.Cluster, stalledLane, counter)
+		var err error
+		before, err = s.OpenArchive().Last(t.Context(), stalledLane)
+		noError(t, err)
+		sendTo(t, s.Cluster, job, 1)
+		_, err = s.Client.Finish(t.Context(), job.Id)
+		noError(t, err)
+		awaitHashed(t, s.Cluster, s.Wait(job).EndEpoch)
+	})
+	s.unarchive(stalledLane, before.Number+1)
+	return s
+}
+
+func TestARestoreSaysWhatItGivesUpOfTheArchive(t *testing.T) {
+	t.Parallel()
+	s := loseAnInput(t)
+	s.goOn(6 * time.Second)
+	if said := s.restore().GivenUp.String(); !strings.Contains(said, "lane 0 through") || !strings.Contains(said, "lane 1 through") || strings.Contains(said, "lane 2") {
+		t.Errorf("the restore says %q", said)
+	}
+}
+
+// The control lane has hashed the job's result, and nothing that is left gives it. So no history with those entries replays.
+func TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "of 10 acknowledged messages, the job has had 0")
+	s := loseAnInput(t)
+	s.restore()
+	s.wantEveryMessage()
 }

@@ -11,6 +11,7 @@
 | New files in a shared folder got the user's own group. | Folders keep their group, and their set-group-ID and sticky bits. |
 | A folder that the script opens only to write could never be published. | Publishing opens it too, and a step that needs it open runs again. |
 | A program's file that a power cut had shortened stayed so, though the copy had it whole. | It is extended, or if the step ran no program, named and set aside. |
+| Even a first start ran in a copy, if another program removed a file while the baseline was taken. | A baseline that was just taken is the folder. |
 | A step that set the time of a folder with 20,000 files took 148 ms, against 4.5 among ten. | The folder is listed only if its mode has changed. |
 
-- **Test.** `test_script_copies.py`, and the last three tests in `publish_test.go`. Renaming the folder itself and `gzip` on a large file still fail, and have marked tests.
+- **Test.** `test_script_copies.py`, and the last four tests in `publish_test.go`. Renaming the folder itself and `gzip` on a large file still fail, and have marked tests.

@@ -81,6 +81,11 @@ func (w *Workspace) Publish(ctx context.Context) (err error) {
 // dropPublished removes from an earlier copy each file with which the user's now begins.
 func (r *root) dropPublished(earlier string) {
 	found, _ := r.listAt(earlier) // It may be gone.
+	for name, it := range found {
+		if it.Mode.IsDir() {
+			_ = os.Chmod(filepath.Join(earlier, name), it.Mode|0o200) // Otherwise its files stay.
+		}
+	}
 	for _, name := range slices.Backward(found.names()) {
 		if path := filepath.Join(earlier, name); !found[name].isFile() || begins(filepath.Join(r.Root, name), path) {
 			_ = os.Remove(path) // A folder stays if it holds something.

@@ -460,3 +460,16 @@ func TestAProgramsFileThatAPowerCutHasShortenedIsMadeWhole(t *testing.T) {
 	j.want(files{"solved": "12", "compiled": "3"})
 	j.wantKept(restored)
 }
+
+func TestAFirstStartRunsInTheFolderThoughAFileGoesMeanwhile(t *testing.T) {
+	j := newJob(t, files{"passing": "1"})
+	w, err := Open(j.store, Start{
+		Site: Site{j.folder, j.folder}, Note: j.Logf, CanMount: func() bool { return true }, Complete: func(string) error { return nil },
+		Past: func(func(string) bool) Past { check(t, os.Remove(j.folder+"/passing")); return Past{} },
+	})
+	check(t, err)
+	defer w.Close()
+	if w.Site().Working != j.folder {
+		t.Fatalf("it runs in %s", w.Site().Working)
+	}
+}

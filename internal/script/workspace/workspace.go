@@ -173,6 +173,7 @@ func (w *Workspace) find(r *root) (err error) {
 	} else if err == nil {
 		r.Shared = maps.Clone(r.skipped)
 		err = cmp.Or(RemoveAll(r.store), r.add(r.now))
+		r.now = maps.Clone(r.Files) // What others have changed meanwhile is no reason for a copy.
 	}
 	if !past.HasRun && past.Written != nil {
 		past.HasRun = w.hasWork(r, past.Written())

@@ -11,6 +11,9 @@ With the workers up, the lane held back. But it said that the logs of all five e
 
 **Tests.** `TestAWordOfALossAwaitsTheWitnesses`, `TestAWordOfALossAwaitsWitnessesThatComeAMomentLater`, `TestNoLossIsAdvisedThatTheWitnessesShowToCostEntries` and `TestAWordOfALossNeedsOnlyHalfOfTheWitnesses`.
 
+**A flaw in the first fix.** It took the highest count of workers that any witness held, and a journal node's is as old as the leader's term. After five workers had been cut to two, `cluster lost` waited for a third, whom nobody could add.
+An independent tester (a model) found that on real processes. The latest count now holds, and journal nodes are told when it falls: `TestAWordOfALossAwaitsNoWorkerThatWasRemoved`.
+
 **Cost.** Workers must be started before `cluster lost` ends. No job could run without two.
 
 **Limit.** [Witnesses know only what they have saved](../limits.md#a-false-word-of-a-loss).

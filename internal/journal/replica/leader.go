@@ -44,8 +44,8 @@ type leadership struct {
 	changeIndex       uint64 // of its latest change of members
 	toldHeld          uint64 // the last entry that followers may commit by themselves
 
-	// attested are the members that the witnesses were last told of.
-	attested *journalpb.Members
+	// attested is what the witnesses were last told.
+	attested *journalpb.LaneRecord
 	attestAt time.Duration
 
 	opening              opening

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -32,20 +34,33 @@ func (g *Group) isLost(node model.NodeID) bool {
 // doubtLoss says why it is too early to act on an operator's word. Should that be wrong while a disk is old, only a worker
 // that is a witness can show it. The lost machines may have taken some along, so half of those that ran will do.
 func (g *Group) doubtLoss() string {
-	var workers, ran int
+	var workers, most int
 	for node, m := range g.roll.answers {
-		if ran = max(ran, int(m.Record.GetWorkers())); node.Role() == model.Worker {
+		if most = max(most, int(m.Record.GetWorkers())); node.Role() == model.Worker {
 			workers++
 		}
 	}
 	const why = "which would know if the lost machine holds the only copy of saved inputs"
-	if missing := min(max((ran+1)/2, enoughWorkers), witness.OutsideAZone) - workers; missing > 0 {
+	if missing := min(max((g.workersThatRan()+1)/2, enoughWorkers), witness.OutsideAZone) - workers; missing > 0 {
 		return fmt.Sprintf("waiting to hear from %d more of the workers that are witnesses, %s; start them, with their folders if those are left", missing, why)
 	}
-	if workers < ran && g.now < g.roll.newWorkerAt+rollCallFor {
+	if workers < most && g.now < g.roll.newWorkerAt+rollCallFor {
 		return "asking the other witnesses, " + why
 	}
 	return ""
+}
+
+// workersThatRan returns the latest count of them, since an older one includes any that were removed. Workers are told it most often.
+func (g *Group) workersThatRan() int {
+	var byWorkers, byAny *journalpb.LaneRecord
+	for _, node := range slices.Sorted(maps.Keys(g.roll.answers)) {
+		if record := g.roll.answers[node].Record; record.GetWorkers() > 0 {
+			if byAny = witness.Merge(byAny, record); node.Role() == model.Worker {
+				byWorkers = witness.Merge(byWorkers, record)
+			}
+		}
+	}
+	return int(cmp.Or(byWorkers, byAny).GetWorkers())
 }
 
 // startOrDeclare says what to do about nodes that are waited for.

@@ -97,3 +97,21 @@ func TestAWordOfALossAwaitsWitnessesThatComeAMomentLater(t *testing.T) {
 	c.start(worker(3))
 	c.refuses(node(1), "other nodes saw this lane commit")
 }
+
+func TestAWordOfALossAwaitsNoWorkerThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"kept", "wiped"} {
+		c := warm(t, 1, 3, placed(5, ownMachine))
+		c.witnesses = append(nodes(3), worker(1), worker(2))
+		for _, id := range c.founders {
+			c.on(id, 0, func(h *host) { h.SetWitnesses(c.witnesses, 0); h.SetDrained(nil, c.witnesses) })
+		}
+		c.sim.Run(10 * time.Second)
+		c.cutPower()
+		for _, id := range among(worker(1), worker(2)) {
+			keptOrLost[fate](c.sim.Node(id), nil)
+		}
+		c.start(node(1), node(2), worker(1), worker(2))
+		c.needsWordOfLoss(among(node(3)), nodes(2)...)
+	}
+}

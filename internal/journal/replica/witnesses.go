@@ -70,13 +70,14 @@ func (g *Group) toWitness(node model.NodeID, m *meshpb.Attest) {
 	g.env.Send(actor.Addr{Node: node, Port: actor.PortWitness}, m)
 }
 
-// attest tells the workers among the witnesses of a leader's progress, and all at once of a new term or new members.
+// attest tells the workers among the witnesses of a leader's progress, and all at once of a new term, new members or fewer workers.
 func (g *Group) attest() {
-	if !g.lead.established || g.lead.attested == g.members && g.now < g.lead.attestAt {
+	news := g.lead.attested.GetMembers() != g.members || g.roll.workers < g.lead.attested.GetWorkers()
+	if !g.lead.established || !news && g.now < g.lead.attestAt {
 		return
 	}
-	news, every := g.lead.attested != g.members, attestEvery*time.Duration(max(len(g.roll.witnesses)/10, 1))
-	g.lead.attested, g.lead.attestAt = g.members, g.now.Truncate(every)+every
+	every := attestEvery * time.Duration(max(len(g.roll.witnesses)/10, 1))
+	g.lead.attested, g.lead.attestAt = &journalpb.LaneRecord{Members: g.members, Workers: g.roll.workers}, g.now.Truncate(every)+every
 	record := &journalpb.LaneRecord{Term: g.committed.term, Index: g.committed.index, Members: g.membersAt(g.committed.index), Workers: g.roll.workers}
 	for _, node := range g.roll.witnesses {
 		if news || node.Role() == model.Worker {

@@ -41,6 +41,8 @@ One caller kept 200 calls under way for 2 s, on a cluster of one machine with th
 | 2,000 lists of 100, which the copy finds too large only at its end | 35,000 | 260 | 24,000 |
 
 So copies of over 4 KiB get a 32nd of the service's fuel, and may run three seconds into debt. That covers about 80 calls a second to the dict above, whose copy costs 200,000 fuel, after a burst of 240. A busier service is as exposed as it was, and needs a supervisor.
+At first a busy service still spent its whole share, on one call in many. Now a call that gets no copy is charged for one too, so a service that stays busy makes none. `small.json` with 768 KiB in its service allocates 39 MB a second, and 41 under the last release.
+As it is, with 64 KiB, its calls fit the share and are copied: it allocates 113 MB a second in place of 44, and takes 0.1 cores more.
 An undone call clears the debt, since bad calls come in runs, as from an array's members. A stranger can thus slow a service, which is better than ending it.
 
 The rule goes by a job's language, since it changes a cell's saved state. A service that was running at the upgrade must be submitted again to get it.

@@ -86,8 +86,8 @@ type job struct {
 	m       *vm.Machine
 	// held says that no process may run before the grid says go.
 	held bool
-	// copiesPaidAt is when a public service will have paid for the copies that it made in case calls failed.
-	copiesPaidAt model.Time
+	// copiesPaidAt is when a public service will have paid for a copy for each call so far. The latest takes copyPrice to pay for.
+	copiesPaidAt, copyPrice model.Time
 	settings
 	// latestSettings are the last that any device has reported.
 	latestSettings vm.Value

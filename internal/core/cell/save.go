@@ -145,7 +145,7 @@ func (c *Cell) walkShared(k *codec) {
 	numbers(k, &c.refilled)
 	if k.flags(&c.heir, &c.spareTime, &c.reported); c.m.Rules().UndoesFailedCalls() {
 		k.flags(&c.public)
-		numbers(k, &c.copiesPaidAt)
+		numbers(k, &c.copiesPaidAt, &c.copyPrice)
 	}
 	k.text(&c.argsJSON)
 	numberList(k, &c.listeners)

@@ -43,12 +43,18 @@ func (c *Cell) prepareUndo(p *process, m *message) {
 	case exposed && c.copiesPaidAt < c.now+burst:
 		before := c.spent()
 		c.copyForUndo(p, m.origin, max(most, publicUndoBytes))
-		c.copiesPaidAt = max(c.copiesPaidAt, c.now) + model.Time((c.spent()-before)*undoFuelOf*1000/c.millicores)
+		c.copyPrice = model.Time((c.spent() - before) * undoFuelOf * 1000 / c.millicores)
+		c.oweCopy()
 	case exposed:
 		c.copyForUndo(p, m.origin, max(most, cheapUndoBytes))
+		c.oweCopy() // A copy for one call in a hundred would cost the whole share, and save next to nothing.
 	case c.isLargeCall(m):
 		c.copyForUndo(p, m.origin, most)
 	}
+}
+
+func (c *Cell) oweCopy() {
+	c.copiesPaidAt = min(max(c.copiesPaidAt, c.now)+c.copyPrice, c.now+2*burst)
 }
 
 func (c *Cell) copyForUndo(p *process, origin, most int64) {

@@ -167,6 +167,8 @@ func TestWhichBusyServicesOutliveAFailedCall(t *testing.T) {
 		"a small one, however busy":          {0, 20_000, 1, 0, true},
 		"a large one that has had a rest":    {3000, 300, 1, 3 * time.Second, true},
 		"a large one, however many fail":     {3000, 1, 300, 0, true},
+		"one that was busy long ago":         {3000, 5000, 1, 4 * time.Second, true},
+		"not one that was busy a moment ago": {3000, 5000, 1, time.Second, false},
 		"not a large one that has just paid": {3000, 300, 1, 0, false},
 	} {
 		for _, restores := range []bool{false, true} {

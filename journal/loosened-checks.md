@@ -56,11 +56,11 @@ The rule is [to wait after a majority has been down, and to serve while only a m
 
 | Change | Verdict | Why |
 |---|---|---|
-| One play tested the promise for minorities, and only on shared machines, one host or three zones | **Too narrow** | `minority_test.go` now draws turns of crashes, stalls and cuts. At first 19 of 240 runs [left a lane waiting](bugs/a-returned-replica-stayed-shunned.md): with workers on machines of their own, or two zones of five down. |
+| One play tested the promise for minorities, and only on shared machines, one host or three zones | **Too narrow** | `minority_test.go` now draws turns of crashes, stalls and cuts. At first 19 of 240 runs [left a lane waiting](bugs/a-returned-replica-stayed-shunned.md): with workers on machines of their own, or two zones of five down. With the fix, all of 256 pass. No test has many more workers than witnesses, where [a few can still stop a lane](saved-before-serving.md#limits). |
 | Power cuts beside a dead machine or spare must wait: in the replicas' tests, the simulator, `gone-then-restart`, and the test of revocations | Looser by a rule | Each demands the wait, advice that names the right nodes, and service with every entry after the command. A restart of the journal nodes alone must still serve unaided. |
 | The same with a wiped disk and half gone must ask for `--accept-loss` | Looser by a rule | No witness can be believed then. It must serve once the dead return. |
 | Three tests of dead drained nodes became one, which demands the wait | Looser by a rule | [The other run forks](limits.md#spares-that-are-down). The test of that fork no longer skips even lanes. |
-| `TestAbsenceOutlivesAWitness` moved its workers to machines of their own | Partly **restored** | Its wiped witness on one host still passes, and is back. Its dead one leaves two witnesses, whose absence could not end. |
+| `TestAbsenceOutlivesAWitness` moved its workers to machines of their own | Partly **restored** | Its wiped witness on one host still passes, and is back. Its dead one now needs four workers, since an absence with only two witnesses left could not end. Another test demands the wait with three. |
 | The absence that cannot end needs two dead witnesses, not one | Stricter | The old play must now serve. |
 | The guard's model restarts any number of witnesses | Stricter | Two planted bugs replace one. |
 | Five tests of the conditions on growth, and of what workers save, are gone | Looser by a rule | A start no longer rests on those. The test that a growth forks no lane gives the workers less to go on. |
@@ -79,10 +79,13 @@ The rule is [to wait after a majority has been down, and to serve while only a m
 | The case of a long record has 1,000 s, not 150 | As strict | It tests memory, and a timeout gave no verdict. The script must now succeed. |
 | [Seven cases](experiments/ported-flag-file-cases.patch) and two tests keep their flags outside the script's folder | Looser by a rule | A resume begins with the first files. One of those cases no longer goes on from its own checkpoint, so its check of the output says less. |
 | Two tests of others' rows pass `--in-place`, and the test of a merged log is gone | Looser by a rule | The same rule. A file that the user has changed must now stay, and the command fail. |
+| A large file that another has changed no longer stops a resume at its start | As strict | That refusal was a bug. The same message is demanded once the script touches the file, in nine ways. |
 | Scripts may no longer stop for a doubled file | Stricter | |
 | [Five cases](experiments/ported-helper-cases.patch) and two tests pass `anywhere=True` | As strict | They get the helpers that they had, and another test demands none without it. |
 | Counts of a continuation's commands leave out borrowed ones | As strict | Those were not listed before, and are now counted too. |
 | [The case of an upgrade](experiments/ported-upgrade-case.patch), and the test of the next semantics, roll | As strict | The case also fails on any fault or a wait of a second. The tests of releases keep the full stop. |
+| [The case of a removed runner](experiments/ported-removed-runner-case.patch) names its semantics | As strict | Only its hand-made poll changed, which would otherwise be refused for another reason. |
+| Three more fields need not be in the grid's description of a job | As strict | They are new, and only gateways set them. |
 | Devices must wait while every clock is a year ahead | Looser by a rule | That is the same run as a pause of all virtual machines. Two rows demand results while only some are ahead. |
 | A late dependent is marked, and need not list its array's first fault | Looser by a rule | A new test demands that a search finds it. But `whatif` now excuses every marked job, even for a fault that never reached its sources. |
 | A leaver's plain token and waiting job are refused | Stricter | No project pays instead. |

@@ -34,5 +34,7 @@ Memory must still be bounded, so 32,768 submissions are open at most, as before.
 ## Limits
 
 - A client message goes to its slot's latest accepted job. While a replacement waits, that job is finishing, and rejects it. So a slow start shows in the submit wait, and not in the route's.
+- A message that is held up until its job has ended is rejected, and has no wait. The second reader pointed out that a long backlog makes more of these, so read `rejected_inputs` beside an overloaded run's p99.
+- A submit wait used to end only when the old job's finish was answered too. It now ends at the acceptance, as the format says, so compare builds with the same generator.
 - Devices still draw their results lazily. An agent that pushes back delays them, and their waits count from the due time.
 - The generator shares the machine. `generator_lag_ms` says when it was starved: 3 to 4 ms in calm runs, and 137 ms at a load average of 250.

@@ -4,6 +4,8 @@ import os
 import shutil
 
 import pytest
+from cluster import eventually
+from script_runs import finished
 from test_script_folders import HEAD, ran
 
 
@@ -143,6 +145,61 @@ folders._listdir = lambda path: listed.append(path) or listdir(path)
 point(1), print(listed)
 """
     assert scripts.run(HEAD + source).lines == ["[]"]
+
+
+def make_large(scripts):
+    (large := scripts.folder / "data/large").parent.mkdir()
+    large.touch()
+    os.truncate(large, 257 << 20)
+    return large
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_resume_goes_on_beside_a_large_file_that_another_has_changed(scripts, is_removed):
+    was = (large := make_large(scripts)).stat()
+    source = (
+        "add(1), stop(), add(2), print([(e.name, e.stat().st_size, e.stat().st_mtime_ns) for e in os.scandir('data')])"
+    )
+    first = scripts.run(HEAD + source)
+    large.unlink() if is_removed else large.write_text("another's")
+    last = scripts.resume(first.job)
+    assert (last.state, last.lines) == ("succeeded", [str([("large", was.st_size, was.st_mtime_ns)])])
+    assert [each.read_text() for each in large.parent.iterdir()] == ([] if is_removed else ["another's"])
+    assert (scripts.folder / "rows").read_text() == "1\n2\n" and not [*scripts.folder.glob("reprise-job-*")]
+
+
+def test_a_resume_goes_on_though_another_changed_a_large_file_during_a_step(scripts):
+    large = make_large(scripts)
+    command = scripts.start(scripts.write(HEAD + "reprise.step(lambda: [add(1), wait_for('go')])(), stop(), add(2)"))
+    eventually((scripts.notes / "at go").exists)
+    large.write_text("another's")
+    (scripts.notes / "go").touch()
+    assert scripts.resume(finished(command).job).state == "succeeded"
+    assert (large.read_text(), (scripts.folder / "rows").read_text()) == ("another's", "1\n2\n")
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "(notes / 'seen').write_bytes(open('data/large', 'rb').read(1))",
+        "os.system(f'byte=$(od -N1 data/large); echo $byte >{notes}/seen')",
+        "reprise.emit('opened', ctypes.CDLL(None).open(b'data/large', os.O_NONBLOCK))",
+        "add(1, 'data/large')",
+        "os.truncate('data/large', 1)",
+        "os.link('data/large', 'other')",
+        "os.system('rm data/large')",
+        "os.rename('data', 'done')",
+        "add(1, 'new'), os.replace('new', 'data/large')",
+    ],
+)
+def test_a_resume_stops_when_it_uses_a_large_file_that_has_changed(scripts, use):
+    large = make_large(scripts)
+    first = scripts.run(HEAD + f"import ctypes\nstop(), ran(1), {use}")
+    large.write_text("another's")
+    assert "data/large has changed" in scripts.resume(first.job).report["error"] and ran(scripts) == ["1"]
+    assert large.read_text() == "another's" and not (scripts.notes / "seen").exists()
+    assert [each for each in scripts.folder.rglob("*") if each.stat().st_size > 1 << 20] == []
+    assert scripts.resume(first.job, in_place=True).state == "succeeded"
 
 
 @pytest.mark.known_bug("Device or resource busy")

@@ -71,8 +71,8 @@ func (w *Workspace) fill(r *root) error {
 	if folder := resolved(w.start.Folder); err == nil && w.rootOf(folder) == r {
 		err = w.start.Complete(r.Private + folder[len(r.Root):])
 	}
-	if at := slices.IndexFunc(lost, func(name string) bool { return !exists(filepath.Join(r.Private, name)) }); err == nil && at >= 0 {
-		err = fmt.Errorf("%s has changed since the job began, and was too large to keep", lost[at])
+	if err == nil {
+		err = w.standInFor(r, lost)
 	}
 	return cmp.Or(err, r.setModes(r.Private))
 }
@@ -150,9 +150,13 @@ func (w *Workspace) Setting() any {
 		} else if r.isPrivate {
 			path, original = r.Private, r.Root
 		}
+		lost := [][]byte{}
+		for _, it := range r.standIns {
+			lost = append(lost, []byte(filepath.Join(path, it.name)))
+		}
 		roots = append(roots, map[string]any{
 			"path": []byte(path), "original": []byte(original), "names": []byte(w.store.signOf(r.Root) + namesSuffix),
-			"id": shortHash(r.Root), "blind": r.isBlind,
+			"id": shortHash(r.Root), "blind": r.isBlind, "lost": lost,
 		})
 	}
 	return map[string]any{"roots": roots, "contents": []byte(w.store.path("contents")), "in_place": w.start.InPlace, "mounted": w.isMounted}

@@ -222,6 +222,23 @@ func TestALargeFileIsFoundUnderAnotherNameAndNamedIfItHasChanged(t *testing.T) {
 	w.Close()
 	j.want(files{"small": "1", "moved": "12345"})
 	j.editLater(files{"moved": "54321"})
+	w, err := j.open()
+	if err == nil { // It has a stand-in.
+		check(t, errors.Join(w.CheckStandIns(), os.Remove(w.Site().Working+"/large")))
+		err = w.Publish(t.Context())
+		w.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "large has changed") {
+		t.Fatalf("the resume says %v", err)
+	}
+	j.want(files{"small": "1", "moved": "54321"})
+}
+
+func TestAResumeDoesNotBeginIfItsJobHasChangedALargeFile(t *testing.T) {
+	defer func(usual int64) { keptBytes = usual }(keptBytes)
+	keptBytes = 3
+	j := newJob(t, files{"large": "12345"})
+	j.start(files{"large": "6"}).Close()
 	if _, err := j.open(); err == nil || !strings.Contains(err.Error(), "large has changed") {
 		t.Fatalf("the resume says %v", err)
 	}

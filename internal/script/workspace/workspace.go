@@ -79,6 +79,7 @@ type root struct {
 	// isPrivate says that the script runs in a copy. given has what that got without the script's doing.
 	isPrivate bool
 	given     listing
+	standIns  []standIn
 	// restored has the files that skipped steps have put back, but that somebody else may have written.
 	// Each says whether it may take its name if that is free.
 	restored map[string]bool
@@ -104,7 +105,7 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 	for _, r := range w.roots {
 		if r.isKept && !start.InPlace && (r.isAsIs || isStillRunning || start.IsStale && w.rootOf(resolved(start.Folder)) == r || !maps.Equal(r.now, r.Files)) {
 			if err := w.setApart(r); err != nil {
-				return nil, fmt.Errorf("%s cannot be shown as the job found it: %w; resume in a new folder, or add --in-place to take it as it is", r.Root, err)
+				return nil, fmt.Errorf("%s cannot be shown as the job found it: %w; %s", r.Root, err, otherWays)
 			}
 		}
 	}
@@ -242,6 +243,7 @@ func (w *Workspace) Close() {
 	w.leave()
 	for _, r := range w.roots {
 		if r.isPrivate {
+			r.dropStandIns()
 			r.prune()
 		}
 	}

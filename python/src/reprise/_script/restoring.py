@@ -14,6 +14,8 @@ from .folders import FOLDER, GONE, HASH_LENGTH, OTHER, folders, version_of
 from .strands import MAIN
 
 _IN_PLACE = bool(names.SETTING.get("in_place"))
+# The copy has only stand-ins for these, and the resume stops if one is touched.
+_LOST = {names.decoded(path) for root in names.SETTING.get("roots", ()) for path in root["lost"]}
 
 
 class _Action(NamedTuple):
@@ -60,7 +62,7 @@ def _has(path: str, start: int, change: Json) -> bool:
 
 def _action(change: Json) -> _Action | None:
     """Is None unless the new content is at hand."""
-    if change.get("doubt") or _after(change) == OTHER:
+    if change.get("doubt") or _after(change) == OTHER or path_of(change) in _LOST:
         return None
     if "number" in change or not _has_content(change):
         return _Action(change, change.get("number"))

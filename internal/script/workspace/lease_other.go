@@ -1,0 +1,12 @@
+//go:build !linux
+
+package workspace
+
+import (
+	"errors"
+	"os"
+)
+
+func takeLease(*os.File) error { return errors.ErrUnsupported }
+
+func hasLease(*os.File) bool { return false }

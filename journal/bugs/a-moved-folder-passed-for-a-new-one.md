@@ -7,3 +7,5 @@
   The resume then asks for `--in-place` or a new folder. A mark in the folder would have travelled with it, but every unbroken run would have had a stray file. Files' times would have refused any folder in which somebody else had worked.
 - **Test.** `test_a_folder_that_has_moved_since_the_crash_does_not_pass_for_a_new_one`.
 - **Cost and limits.** The record has no names of what code outside steps wrote, so a machine without the cache misses that. It has a marked test.
+  Today's record cannot settle it. It has one digest of the first folder, which says that a folder differs but not how, and a new folder may differ: it may have other files, or an earlier job's rows. To refuse all that differ would refuse those.
+  A fix needs the record to have each name that code outside steps changes, with the state found, before the change is made. That costs a wait for the journal at each such file's first write, and still misses other programs' writes. It has not been built.

@@ -192,6 +192,8 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 		} else if err == nil {
 			a.archived++
 			err = a.nameOwn(ctx)
+		} else if errors.Is(err, ErrFewHolders) {
+			err = errors.Join(err, a.archiveTail(ctx))
 		}
 	} else {
 		err = a.archiveTail(ctx)

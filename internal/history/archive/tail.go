@@ -50,7 +50,7 @@ func tailKey(stem string, last *historypb.EntryId) string {
 	return stem + tailInfix + fmt.Sprintf(tailID, last.Term, last.Index)
 }
 
-// archiveTail comes when the archive has every closed segment.
+// archiveTail comes when the archive has every closed segment, or too few replicas are left to archive the next.
 func (a *Archiver) archiveTail(ctx context.Context) error {
 	lane, still := a.Index, &a.still
 	if at := lane.Status().Position.Index; at != still.index || still.since.IsZero() {
@@ -59,7 +59,7 @@ func (a *Archiver) archiveTail(ctx context.Context) error {
 	if still.segment != a.archived {
 		still.segment, still.tails = a.archived, 0
 	}
-	if a.Log == nil || lane.Lane == model.ControlLane || time.Since(still.since) < stalledAfter<<still.tails || !rules.Of(lane.Seal()).ArchivesUnverified() || !lane.Whole() || a.archived != lane.Closed() {
+	if a.Log == nil || lane.Lane == model.ControlLane || time.Since(still.since) < stalledAfter<<still.tails || !rules.Of(lane.Seal()).ArchivesUnverified() || !lane.Whole() || a.archived > lane.Closed() {
 		return nil
 	}
 	last := &historypb.EntryId{Index: a.Log.Last(lane.Lane)}

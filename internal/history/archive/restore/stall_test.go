@@ -229,11 +229,7 @@ func TestARestoredClusterIsRestoredWholeBeforeItHasArchivedTheStallAgain(t *test
 func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
 	t.Parallel()
 	s := beginStall(t, 2, func(*stall) {})
-	var tails []string
-	historytest.Eventually(t, "a tail", func() bool {
-		tails, _ = filepath.Glob(filepath.Join(s.ArchivePrefix(), fmt.Sprint("lane-", stalledLane), "*.tail-*"))
-		return len(tails) > 0
-	})
+	tails := s.awaitTails()
 	s.Stop(s.Nodes()...)
 	noError(t, check(t, s.ArchiveLocation()))
 	for _, tail := range tails {
@@ -242,6 +238,30 @@ func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
 	if err := check(t, s.ArchiveLocation()); !archive.IsLoss(err) || !strings.Contains(err.Error(), ".tail-") {
 		t.Errorf("with a damaged tail: %v", err)
 	}
+}
+
+// No segment is archived without the word of most of its files' holders.
+func TestAReplicaThatIsLeftAloneArchivesAClosedSegmentAsATail(t *testing.T) {
+	t.Parallel()
+	s := beginStall(t, 3, func(s *stall) { awaitLanesArchived(t, s.Cluster, time.Now().Add(time.Second), stalledLane) })
+	last, err := s.OpenArchive().Last(t.Context(), stalledLane)
+	noError(t, err)
+	s.unarchive(stalledLane, last.Number)
+	s.Start(replicasOf(s.Cluster, stalledLane)[0])
+	s.awaitTails()
+	s.restore()
+	s.wantEveryMessage()
+}
+
+// awaitTails returns the stalled lane's, once one follows its last segment.
+func (s *stall) awaitTails() (tails []string) {
+	kept := s.OpenArchive()
+	historytest.Eventually(s.t, "a tail", func() bool {
+		last, _ := kept.Last(s.t.Context(), stalledLane)
+		tails, _ = filepath.Glob(filepath.Join(s.ArchivePrefix(), fmt.Sprintf("lane-%d/%012d.tail-*", stalledLane, last.GetNumber()+1)))
+		return len(tails) > 0
+	})
+	return tails
 }
 
 // unarchive leaves the archive as if it had been given only so many of a lane's segments.

@@ -30,7 +30,7 @@ func TestPageFollowsAScriptThroughItsIncarnations(t *testing.T) {
 	}
 	c, folder := startCluster(t, "alpha"), t.TempDir()
 	must(t, os.WriteFile(filepath.Join(folder, "once.py"), []byte(diesOnce), 0o600))
-	bundle, err := script.Pack(filepath.Join(folder, "once.py"), nil, []string{filepath.Join(folder, "died"), "it's two", ""})
+	bundle, err := script.Pack(filepath.Join(folder, "once.py"), nil, []string{filepath.Join(t.TempDir(), "died"), "it's two", ""})
 	must(t, err)
 	job, err := script.Submit(t.Context(), c.Client, bundle, new(reprisev1.JobSpec))
 	must(t, err)

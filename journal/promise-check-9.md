@@ -1,27 +1,28 @@
 # The promise check for semantics 6
 
 The outside checker records what clients send and get back while real nodes fail under load, and holds the record against each promise. Whoever ran it (a model) wrote none of the product.
-Of 45 runs, 34 passed. They had over 1,200,000 acknowledged messages. None showed a loss, a wrong answer or a replay that differed, but one promise is weaker than it was, and a slow disk kept the cluster from calling itself healthy.
+Of 55 runs, 43 passed. They had over 1,600,000 acknowledged messages. None showed a loss, a wrong answer or a replay that differed, but two found a resume that was refused where 794c98bf went on, and a slow disk kept the cluster from calling itself healthy.
 
 Two or three scenarios shared five to eight cores, on a machine of 32 at a load of 110 to 640. Each run had a fresh seed. [upgrade-checker.patch](experiments/upgrade-checker.patch) has the changes to the checker.
 
 ## What failed
 
-**A resume stops for a file that its script never touches.** The checker ran its scripts in the folder that also holds the nodes' data. Once that had passed 256 MiB, a journal node changed a file of which the cache had no copy.
-Three jobs then refused every resume, in `users-runners` and `upgrade-users`, although their script reads and writes no file. The message names the file and offers `--in-place`, as [the manual](../docs/scripts.md#resuming) says, and nothing was lost.
-So the product does what it says, but promises less than 794c98bf, which never looked at such a file. A researcher would meet it in a home folder, or beside another job's growing data.
-It is open, since a copy that left the file out could give a wrong answer.
+**A resume stopped for a file that its script never touched.** The checker ran its scripts in the folder that also holds the nodes' data. Once that had passed 256 MiB, a journal node changed a file of which the cache had no copy.
+Three jobs then refused every resume, in `users-runners` and `upgrade-users`, although their script reads and writes no file. The message named the file and offered `--in-place`, as the manual said, and nothing was lost.
+So the product did what it said, but promised less than 794c98bf, which had no such refusal. A researcher would have met it in a home folder, or beside another job's growing data.
+1abed0bb [mends it](bugs/anothers-large-file-stopped-a-resume.md) where there is bubblewrap. The last `users-runners` ran in the busy folder again, with 599 MiB of data at its end, and none of its ten resumes was refused.
 
-Those runs showed two more effects of a busy folder. A first start ran in a private copy, since the folder had changed just after it was copied; 099027fa mends that. And a step that writes nothing ran again, as a journal node's write was taken for its own.
+Those runs showed two more effects of a busy folder. A first start ran in a private copy, since the folder had changed just after it was copied; 099027fa mends that. And a step that writes nothing ran again, as a journal node's write was taken for its own. That still happened in the last run.
 
 Both runs also failed `saved` and `delivery`, wrongly. A run that does not drain has no list of jobs, so the judge took the scripts' messages for a ledger's. Judged again with the scripts' ids, both records pass those checks.
 
-The checker's scripts now have a folder of their own. That avoids the refusal and does not fix it, so later passes say nothing about busy folders.
+The checker's scripts now have a folder of their own. So the other passes say nothing about busy folders, and a run without that change is still worth making.
 
 **A slow disk keeps the cluster from being healthy.** Late in the check, other work saturated the machine's disk: one sync of 8 KB took 94 ms. Each run marked "the slow disk" below was not healthy 40 s after a fault.
 The problem that lasted was "has yet to fetch a pack, or is too busy to say". By their files' times, the stores took 0.27 to 0.7 s for each pack, where the checker's checkpoints bring one every 0.3 s. So they were never idle.
 That is [a known bug](bugs/small-packs-refill-slowly.md), in code that has not changed since 794c98bf. What is new is that it needs no stale disk: it also showed after a worker's pause. These runs ended before their later faults, so some also lacked coverage. Every other check held. `device-clocks` and `partition-5` were run again on that disk, to reach those faults, and failed alike.
-The last runs therefore kept their data in memory, to reach those faults. Their passes do not clear the failures, and say nothing of the timing of real syncs.
+`users-elections-3` also missed its 85 s to drain. Its scripts were slow but went on, and the last ended with 4 s left to finish the other jobs.
+The last runs therefore kept their data in memory, to reach those faults. Their passes do not clear the failures, and say nothing of the timing of real syncs. `users-devices` and `users-elections-3` were not among them.
 
 **One seed lacked coverage.** `study-mix-3` needs a sweep that is cut and goes on. This seed killed the agent only with the whole cluster, and three of five sweeps ended as `outcome_unknown`, one after [the minute](../docs/programs.md) that the manual allows. `study-sweeps` had such sweeps, and passed.
 
@@ -47,7 +48,7 @@ These come from reading the documents' changes since 794c98bf. The changelog or 
 | With a good majority up, the cluster serves unaided | After a power cut or a full stop, lanes wait for any journal node that is down and not removed, even a spare. Four or six replicas restart unaided only without a spare. This buys [safety from old disks](limits.md#spares-that-are-down). | `TestAfterAPowerCutDeadSparesMustBeNamed` |
 | The same | Where workers share the journal nodes' machines, a restart beside a dead machine can need `cluster lost`, which now needs workers. | `TestARestartWaitsForADeadMachineWhoseAbsenceCouldNotEnd`, `TestAWordOfALossAwaitsTheWitnesses` |
 | Nodes can be added and removed under load | Until `finalize`, a lane with a node that was ever drained does not grow. | `TestALaneGrowsWithANodeThatWasDrainedOnlyOnceNoEarlierReleaseCanRun` |
-| A script resumes anywhere | In a used folder it needs its cache, an unmoved folder, at most 100,000 files, and no change beyond the smallest 256 MiB. It no longer sees its own checkpoints. | `test_script_folders.py`, and the failures above |
+| A script resumes anywhere | In a used folder it needs its cache, an unmoved folder, at most 100,000 files, and no use of a changed file beyond the smallest 256 MiB. Without bubblewrap, that change alone stops it. It no longer sees its own checkpoints. | `test_script_folders.py`, and the failures above |
 | A resume skips each saved step | Not one that wrote files beside other threads or processes | `test_a_step_beside_a_program_that_writes_runs_again` |
 | `reprise.map` uses free runners | Only from a runner's sandbox, or with `anywhere=True` | `test_a_map_outside_a_sandbox_gets_no_helpers_unasked` |
 | `verify` compares every record | Only up to the job's end. The words changed. | `evidence`, in every scenario |
@@ -131,6 +132,16 @@ In the order of their ends. † marks a run whose data was in memory. Up to `upg
 | `users-devices` | 099027fa | 562495859 | **Failed** `recovery`: the slow disk; and so `coverage` |
 | `device-clocks` | 099027fa | 289133192 | **Failed** `recovery`: the slow disk; and so `coverage` |
 | `partition-5` | 877ef78a | 177510692 | **Failed** `recovery`: the slow disk; and so `coverage` |
+| `users-elections-3` | 099027fa | 293396735 | **Failed** `recovery`: the slow disk, and it did not drain; and so `coverage` |
+| `upgrade-power-3` † | 877ef78a | 631878877 | Passed |
+| `device-clocks` † | 877ef78a | 648705101 | Passed |
+| `rules-spare` † | 877ef78a | 450002231 | Passed |
+| `replies` † | 10dfdd5a | 14634649 | Passed |
+| `partition-5` † | 10dfdd5a | 572582928 | Passed |
+| `mix-all-3` † | 10dfdd5a | 525695763 | Passed |
+| `study-dead-lane` † | 10dfdd5a | 253982865 | Passed |
+| `users-runners` † | 2df07834 | 153855841 | Passed |
+| `rules-lone` † | 10dfdd5a | 225164946 | Passed |
 
-This check did not run 17 of the five sets' 53 scenarios: `mix-all-3`, `device-kills-stale`, `selftest`, `heavy-5-stale`, `rules-selftest`, `rules-replies`, `rules-partition-3`, `study-repair`, `study-zones`, `study-power-4`, `study-dead-lane`, `study-selftest`, `users-selftest`, `users-elections-3`, `users-late-release`, `users-elections-5`, `users-replies`.
+This check did not run 14 of the five sets' 53 scenarios: `device-kills-stale`, `selftest`, `heavy-5-stale`, `rules-selftest`, `rules-replies`, `rules-partition-3`, `study-repair`, `study-zones`, `study-power-4`, `study-selftest`, `users-selftest`, `users-late-release`, `users-elections-5`, `users-replies`.
 Nor does the checker cover scale, speed, S3, the web page or upgrades with a full stop.

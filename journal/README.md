@@ -212,6 +212,7 @@ from, and *early trials* are the measurements behind it.
 | [soak](soak.md) | Half an hour of lost machines and zones without an operator, and the checks that it fails |
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [testers-finds](testers-finds.md) | How many bugs each part gave after the fourth release, and how many of them a fix had caused |
+| [finds-after-the-fifth-release](finds-after-the-fifth-release.md) | What testers found in the next fixes, and why their authors had missed it |
 | [promise-check-7](promise-check-7.md) | The outside check of the horizon, restores, plans, sign-on and joining |
 | [promise-check-8](promise-check-8.md) | The clients' record under semantics 5 |
 | [promise-check-9](promise-check-9.md) | The outside check of semantics 6, two releases side by side, and which promises changed |

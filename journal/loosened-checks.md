@@ -96,3 +96,5 @@ The rule is [to wait after a majority has been down, and to serve while only a m
 | `scripts/test` runs in halves, and `scripts/portable` side by side | As strict | With stand-ins for `go` and Python, on 2 and 32 cores, a failure in each part failed the whole. Each package is listed once. |
 
 The other changes to tests add checks, remove marks, or move a set-up into a function.
+
+A later change was read by someone else. `TestALargeFileIsFoundUnderAnotherNameAndNamedIfItHasChanged` demands the same refusal, now when the script touches the file, and also that the user's files are intact; the refusal at the start has a test of its own. It is as strict.

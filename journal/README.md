@@ -28,6 +28,7 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [log](log.md) | One log for all of a node's lanes: syncs, indexes and damage |
+| [roll](roll.md) | The list of nodes that have run, by which a missing one is noticed |
 | [stale-disks](stale-disks.md) | Replicas that come back empty or rolled back, and witnesses of their members |
 | [recruiting-witnesses](recruiting-witnesses.md) | Choosing witnesses among the workers that run |
 | [invariants](invariants.md) | What a replica must keep where it goes beyond Raft, and how the simulator checks that |
@@ -204,6 +205,7 @@ from, and *early trials* are the measurements behind it.
 | [promise-check-6](promise-check-6.md) | The outside check of files, zones, repair, overload, sweeps and search |
 | [earlier-bugs-checked](earlier-bugs-checked.md) | The cases of earlier bugs under semantics 4: every run, and each port |
 | [limits](limits.md), [limits-of-connectors](limits-of-connectors.md) | Proofs of what cannot be fixed |
+| [ci-time](ci-time.md) | Where the tests spent their time, and why they run in two halves |
 | [loosened-checks](loosened-checks.md) | Which changed tests are as strict as before, and which are not |
 | [simulated-runtime](simulated-runtime.md) | A seeded clock, network and disk |
 | [simulator](simulator.md) | Whole clusters under seeded faults, and what they found |

@@ -243,9 +243,9 @@ def run_trials(binary, share, folder, numbers):
 
 def test_a_script_survives_a_fault_at_any_moment(cluster, tmp_path_factory):
     numbers = iter(range(2 * MOMENTS))
-    folders = [
-        tmp_path_factory.mktemp("crashes") for _ in range(min(10, max(2, len(psutil.Process().cpu_affinity()) // 3)))
-    ]
+    # A trial mostly waits, and its cluster then takes under half a core.
+    clusters = min(24, max(2, len(psutil.Process().cpu_affinity()) * 3 // 4))
+    folders = [tmp_path_factory.mktemp("crashes") for _ in range(clusters)]
     with ThreadPoolExecutor(len(folders)) as pool:
         shares = pool.map(lambda each: run_trials(cluster.binary, *each, numbers), enumerate(folders))
         results = [result for share in shares for result in share.values()]

@@ -19,9 +19,9 @@ One run of 794c98bf's tests, on a crowded machine, so trust the processor times:
 3. **The crash trials run on 24 clusters, and not 10.** Ten left nine tenths of the machine idle. Every trial keeps its script, its fault and its limits.
 4. **The rolling upgrade runs alone,** as it limits every route's wait to a second.
 5. **Everything is compiled with `-trimpath`,** as releases are, so the dependencies are compiled once and not twice.
-6. The horizon's and the keeper's tests start at most eight and six clusters at once. At a load average of 300, thirteen of the horizon's had failed together.
+6. The horizon's and the keeper's tests start at most eight and six clusters at once. At a load average of 300, fourteen of the horizon's had failed together.
 
-With an empty build cache, the first half took 297 s, Go's tests on real clocks about 400, and Python's 347 beside them. These were not timed apart, but for the figures above.
+With an empty build cache, the first half took 297 s, Go's tests on real clocks 474, and Python's 347 beside them, in one run. The changes were not timed one by one.
 
 ## Wrong guesses, and what was not chosen
 

@@ -97,4 +97,12 @@ The rule is [to wait after a majority has been down, and to serve while only a m
 
 The other changes to tests add checks, remove marks, or move a set-up into a function.
 
-A later change was read by someone else. `TestALargeFileIsFoundUnderAnotherNameAndNamedIfItHasChanged` demands the same refusal, now when the script touches the file, and also that the user's files are intact; the refusal at the start has a test of its own. It is as strict.
+A third reader took the last changes.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The test of a changed large file accepts the refusal when the script touches it, and not only at the start | Looser by a rule | The early refusal was the bug. It also demands that the user's files are intact, and the refusal at the start has a test of its own. |
+| `scripts/portable` gives the golden tests 30 minutes, not 10 | Looser | They now share the cores with the simulator. It limits no wait of the product's. |
+| The rolling upgrade runs alone, and the crash trials on more clusters | As strict | Faults, limits and assertions are the same. The upgrade meets less contention. |
+| The page's test keeps its crash mark outside the script's folder | As strict | A resume no longer sees the folder as the crash left it. |
+| The outside checker's scripts run in a folder of their own | A narrower workload | The old layout, among the nodes' data, found a refused resume. Undo this before the next check. |

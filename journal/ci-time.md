@@ -16,7 +16,7 @@ One run of 794c98bf's tests, on a crowded machine, so trust the processor times:
 
 1. **Tests in simulated time run first, with all else that waits for no clock:** the linters, the other processors, and the compiling of five old releases. They may crowd each other. Tests on real clocks then have the machine.
 2. **Each Python process keeps to four cores,** and each cluster of the crash trials to three. Qiskit and Go start a worker for each core that they see. Eight Python processes then fit beside Go's tests.
-3. **The crash trials run on 24 clusters, and not 10.** Ten left nine tenths of the machine idle. Every trial keeps its script, its fault and its limits.
+3. **The crash trials run on 25 clusters, and not 10, each driven by a process of its own.** Every trial keeps its script, its fault and its limits. They take 137 s.
 4. **The rolling upgrade runs alone,** as it limits every route's wait to a second.
 5. **Everything is compiled with `-trimpath`,** as releases are, so the dependencies are compiled once and not twice.
 6. The horizon's and the keeper's tests start at most eight and six clusters at once. At a load average of 300, fourteen of the horizon's had failed together.
@@ -27,6 +27,7 @@ With an empty build cache, the first half took 297 s, Go's tests on real clocks 
 
 - **A lighter script for most crash trials** was the plan. It would have changed a fault test's workload, and the script was not heavy: it was only running on too many cores.
 - **Setting `OMP_NUM_THREADS` and its kin to 1** changed nothing, since `reprise run` does that already. Most of the cost is probably Qiskit's pool of processes, which those do not limit.
+- **Threads that keep to different cores** drove the crash trials at first. None of 80 trials then got as far as its checks, and each took a minute, with the machine nine tenths idle. The likely cause is that ten threads scanned `/proc` under Python's lock, and missed a script that now ends in 3 s. Two such threads passed, and so do 25 processes.
 - **Dividing the cores between the halves** keeps them apart too, but gives the real clocks fewer cores for longer, and needs `taskset`.
 - **Folders in memory** would end the contention for the disk, but no test would then meet a real sync.
 

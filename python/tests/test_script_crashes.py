@@ -9,9 +9,10 @@ import subprocess
 import time
 import traceback
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, chdir, suppress
 from datetime import UTC, datetime, timedelta
+from multiprocessing import get_context
 
 import psutil
 from cluster import NODES, PATIENCE_S, ROOT, Cluster, Provider, Runner, eventually
@@ -214,7 +215,7 @@ class SubmittedTrial(Trial):
 
 
 def run_trials(binary, share, folder, numbers):
-    """Takes trials from a shared iterator, and runs them in turn on a cluster of its own."""
+    """Runs trials in turn on a cluster of its own."""
     keep_to_cores(share, 3)
     results = {}
     with ExitStack() as whole:
@@ -241,14 +242,15 @@ def run_trials(binary, share, folder, numbers):
     return results
 
 
-def test_a_script_survives_a_fault_at_any_moment(cluster, tmp_path_factory):
-    numbers = iter(range(2 * MOMENTS))
-    # A trial mostly waits, and its cluster then takes under half a core.
-    clusters = min(24, max(2, len(psutil.Process().cpu_affinity()) * 3 // 4))
-    folders = [tmp_path_factory.mktemp("crashes") for _ in range(clusters)]
-    with ThreadPoolExecutor(len(folders)) as pool:
-        shares = pool.map(lambda each: run_trials(cluster.binary, *each, numbers), enumerate(folders))
-        results = [result for share in shares for result in share.values()]
+def test_a_script_survives_a_fault_at_any_moment(binary, tmp_path_factory):
+    # A trial mostly waits. Each cluster has a process, since threads that share Python's lock miss their moments.
+    clusters = min(25, max(2, len(psutil.Process().cpu_affinity()) * 4 // 5))
+    with ProcessPoolExecutor(clusters, get_context("spawn")) as pool:
+        shares = [
+            pool.submit(run_trials, binary, n, tmp_path_factory.mktemp("crashes"), range(n, 2 * MOMENTS, clusters))
+            for n in range(clusters)
+        ]
+        results = [result for share in shares for result in share.result().values()]
     assert len(results) == 2 * MOMENTS
     wrong = [result for result in results if result not in ("succeeded", "failed")]
     assert not wrong, "\n".join(wrong)

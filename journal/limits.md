@@ -23,6 +23,8 @@ program the same files, clocks and messages, and demand different things of it. 
 | A lone node with sealed keys | [Credentials](credentials.md#what-it-costs-and-what-is-left) | `TestALoneNodeWithSealedKeysGivesItsStatus` |
 | A frozen agent | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
+| A leaver who never calls again | [Running a cluster](../docs/operations.md#let-people-in) | None. What can be known is tested: `TestARefusalPausesSchedulesAndDropsProjectsUntilTheNextLogin` |
+| A checkpoint of the first three releases | [Earlier semantics](../docs/earlier-semantics.md) | None |
 | A counter and a checkpoint, under `--in-place` | [Scripts](../docs/scripts.md#resuming) | None. Without the flag both are right: `test_a_resume_gives_what_an_unbroken_run_would` |
 
 The tests of one copy, replaced folders, a false word, an absence, a growth, spares and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
@@ -194,3 +196,16 @@ The proof does not cover a lock that `run`'s own thread keeps. The kernel's coun
 One script adds 1 to the number in a file, once. Another counts the number up to 2, and writes it after each round. Both read 0, write 1, and are killed before any further request.
 Resumed in that folder, both read 1, write 2 and end. The second is right and must go on, or no script could use its own checkpoints. So the first succeeds too, with 2 in place of 1.
 The proof covers only a resume that takes the folder as it is. By default a resume runs in [a copy of the folder as it was](script-folders.md), which serves both, and costs the work that a checkpoint holds.
+
+## A leaver who never calls again
+
+In one run a member of a project goes on leave for a month, while their schedule runs. In the other, the identity provider removes them on the first day. The cluster holds no credential of theirs, and can ask the provider only when they use a login.
+So it has the same inputs in both. The first schedule must run and charge the project, and so the second does too. A limit on how long a login's projects last would break the first run, and only shorten the second.
+The operator's `token revoke --user` is the input that tells them apart. The proof does not cover a provider that tells of removals by itself, as with SCIM, which Reprise does not take.
+
+## A checkpoint of the first three releases
+
+Those releases stored a checkpoint's bytes with no digest that covers them. In one run, a worker stored a job's counter as 6 because it was 6. In the other it was 7, and a bit flipped before the bytes were hashed.
+Once the log before that checkpoint is gone, both leave the same files, and the first must open. So the second opens too.
+While the earlier log is kept, a replay of the grid from its start tells them apart, at the first epoch in which the wrong state matters. A start cannot wait for that, as its time grows with the cluster's whole life.
+An upgrade [stores checked checkpoints at once](agreed-checkpoints.md), so nothing more can go wrong unseen.

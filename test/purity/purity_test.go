@@ -1,6 +1,8 @@
 package purity
 
 import (
+	"bytes"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -63,10 +65,12 @@ func TestUnicodeTablesAreThoseOfTheSemantics(t *testing.T) {
 
 var fusedInstruction = regexp.MustCompile(`\((\S+\.go:\d+)\)\s+V?FN?M(?:ADD|SUB)`)
 
-// fusedLines returns the file and line of each fused instruction in those packages.
-func fusedLines(t *testing.T, env []string, pkgs []*packages.Package) (places []string) {
+// assembly returns the compiler's listing of those packages.
+func assembly(t *testing.T, env []string, pkgs []*packages.Package) string {
 	t.Helper()
-	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S")
+	// Go keeps a package and its listing apart, and is silent if its cache has lost the listing. A flag that
+	// it has never seen, and that matters only to relative imports, makes it compile the packages afresh.
+	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S -D="+rand.Text())
 	for _, p := range pkgs {
 		build.Args = append(build.Args, p.PkgPath)
 	}
@@ -76,11 +80,17 @@ func fusedLines(t *testing.T, env []string, pkgs []*packages.Package) (places []
 		t.Fatalf("%v: %s", err, listing[max(0, len(listing)-2000):])
 	}
 	for _, p := range pkgs {
-		if !strings.Contains(string(listing), "# "+p.PkgPath+"\n") {
+		if !bytes.Contains(listing, []byte("# "+p.PkgPath+"\n")) {
 			t.Fatalf("the compiler listed no code for %s", p.PkgPath)
 		}
 	}
-	for line := range strings.Lines(string(listing)) {
+	return string(listing)
+}
+
+// fusedLines returns the file and line of each fused instruction in those packages.
+func fusedLines(t *testing.T, env []string, pkgs []*packages.Package) (places []string) {
+	t.Helper()
+	for line := range strings.Lines(assembly(t, env, pkgs)) {
 		if !strings.Contains(line, "MADD") && !strings.Contains(line, "MSUB") {
 			continue
 		}

@@ -22,6 +22,7 @@ type judge struct {
 	jobs    map[model.JobID]bool
 	excuses map[model.JobID]string
 	changes map[model.JobID]Change
+	heirs   heirs
 	// latest holds each of those jobs as the actual and the imagined grid last described it.
 	latest [2]map[model.JobID]*reprisev1.Job
 	// exposure is nil if crossings are kept, since nothing can spread then.
@@ -31,6 +32,7 @@ type judge struct {
 func newJudge(fault uint64, test Test, actual *grid.Grid) *judge {
 	j := &judge{faultID: fault, jobs: map[model.JobID]bool{}, excuses: map[model.JobID]string{}, changes: map[model.JobID]Change{}}
 	j.latest = [2]map[model.JobID]*reprisev1.Job{{}, {}}
+	j.heirs = heirs{inScope: j.inScope, bequests: map[model.JobID]bool{}}
 	if test == DeriveCrossings {
 		j.exposure = newExposure(actual, j.excuses)
 	}
@@ -39,6 +41,7 @@ func newJudge(fault uint64, test Test, actual *grid.Grid) *judge {
 		if len(jobs) == 0 {
 			return j
 		}
+		j.noteHeirs(0, jobs)
 		j.noteJobs(jobs)
 		j.noteLatest(jobs, jobs)
 		page.Before = jobs[len(jobs)-1].Id
@@ -84,9 +87,24 @@ func (j *judge) noteArrival(in *model.Input) {
 	}
 }
 
+func (j *judge) inScope(id model.JobID) bool {
+	why := j.excuses[id]
+	return why != "" && why != excuseExposed && why != excuseCrowded
+}
+
 func (j *judge) excuse(id uint64, why string) {
-	if old := j.excuses[model.JobID(id)]; old == "" || old == excuseExposed || old == excuseCrowded {
+	if !j.inScope(model.JobID(id)) {
 		j.excuses[model.JobID(id)] = why
+	}
+}
+
+// noteHeirs takes the jobs that have changed in an epoch, before noteJobs has.
+func (j *judge) noteHeirs(epoch model.Epoch, jobs []*reprisev1.Job) {
+	for _, job := range oldestFirst(jobs) {
+		if made := model.Epoch(job.StartEpoch) == epoch && !j.jobs[model.JobID(job.Id)]; made && j.heirs.includes(job) {
+			j.excuse(job.Id, "heir")
+		}
+		j.heirs.noteArray(job)
 	}
 }
 
@@ -107,6 +125,12 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 			j.excuse(id, "heir")
 		}
 	}
+	for _, late := range actual.LateHeirs {
+		if late.Fault == j.faultID {
+			j.excuse(late.Job, "heir")
+		}
+	}
+	j.noteHeirs(epoch, actual.Jobs)
 	j.noteJobs(actual.Jobs)
 	j.noteLatest(actual.Jobs, imagined.Jobs)
 
@@ -115,16 +139,6 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 		var err error
 		if runs[i], err = record.Decode(outcome.Records); err != nil {
 			return err
-		}
-	}
-	for _, job := range actual.Jobs {
-		if job.Parent != 0 && slices.Contains(job.Faults, j.faultID) || j.fault != nil && grid.OmitsFaults(job) { // The fault may list only its array, or its source.
-			j.excuse(job.Id, "heir")
-		}
-	}
-	for _, late := range actual.LateHeirs {
-		if late.Fault == j.faultID {
-			j.excuse(late.Job, "heir")
 		}
 	}
 	if j.exposure != nil {

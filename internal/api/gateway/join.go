@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
@@ -104,5 +105,5 @@ func (j *joins) admit(ctx context.Context, token string) (*journalpb.Topology, e
 	for _, node := range wanted.Joined[len(current.Joined):] {
 		request += " " + model.NodeID(node.Node).String()
 	}
-	return j.setTopology(ctx, wanted, access.AuthorOf(ctx), request)
+	return j.setTopology(ctx, &meshpb.SetTopology{Topology: wanted, Author: access.AuthorOf(ctx), Request: request})
 }

@@ -66,7 +66,9 @@ func (g *Gateway) stepTopology(ctx context.Context, req *connect.Request[reprise
 	if wanted == nil {
 		return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, nil)
 	}
-	saved, err := g.setTopology(ctx, wanted, access.AuthorOf(ctx), describeRequest(req.Msg))
+	saved, err := g.setTopology(ctx, &meshpb.SetTopology{
+		Topology: wanted, Author: access.AuthorOf(ctx), Request: describeRequest(req.Msg), Finalize: req.Msg.GetFinalize() != nil,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +106,7 @@ func (g *Gateway) changeUnasked(ctx context.Context, wanted *journalpb.Topology,
 	if wanted == nil {
 		return
 	}
-	if saved, err := g.setTopology(ctx, wanted, g.ownAuthor(), reason); err == nil && saved.Version == wanted.Version {
+	if saved, err := g.setTopology(ctx, &meshpb.SetTopology{Topology: wanted, Author: g.ownAuthor(), Request: reason}); err == nil && saved.Version == wanted.Version {
 		g.log.Info("changed the topology", "version", saved.Version, "reason", reason)
 	}
 }
@@ -117,8 +119,8 @@ func (g *Gateway) RefuseAgain(ctx context.Context, lineage string, notices []*jo
 }
 
 // setTopology offers the next version of the topology, and returns the one in force afterwards.
-func (g *Gateway) setTopology(ctx context.Context, wanted *journalpb.Topology, author *reprisev1.Author, request string) (*journalpb.Topology, error) {
-	return uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, &meshpb.SetTopology{Topology: wanted, Author: author, Request: request})
+func (g *Gateway) setTopology(ctx context.Context, change *meshpb.SetTopology) (*journalpb.Topology, error) {
+	return uplink.AskLeader[*journalpb.Topology](ctx, g.uplink, model.ControlLane, change)
 }
 
 // advertise tells clients where the journal nodes are, since those in their configuration may be replaced.

@@ -1908,8 +1908,10 @@ type SetTopology struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Topology *journalpb.Topology    `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
 	// Who asked, and for what. They are journaled with the topology.
-	Author        *reprisev1.Author `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
-	Request       string            `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Author  *reprisev1.Author `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
+	Request string            `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// The request is for the switch to the topology's semantics, and for nothing else. After the switch, it changes nothing.
+	Finalize      bool `protobuf:"varint,170,opt,name=finalize,proto3" json:"finalize,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1963,6 +1965,13 @@ func (x *SetTopology) GetRequest() string {
 		return x.Request
 	}
 	return ""
+}
+
+func (x *SetTopology) GetFinalize() bool {
+	if x != nil {
+		return x.Finalize
+	}
+	return false
 }
 
 // To an agent, which answers with a DeviceControlled.
@@ -2222,11 +2231,12 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x05asked\x18\x02 \x01(\x03R\x05asked\"P\n" +
 	"\x04Time\x124\n" +
 	"\bquestion\x18\x01 \x01(\v2\x18.reprise.mesh.v1.GetTimeR\bquestion\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"\x8d\x01\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\xaa\x01\n" +
 	"\vSetTopology\x128\n" +
 	"\btopology\x18\x01 \x01(\v2\x1c.reprise.journal.v1.TopologyR\btopology\x12*\n" +
 	"\x06author\x18\x02 \x01(\v2\x12.reprise.v1.AuthorR\x06author\x12\x18\n" +
-	"\arequest\x18\x03 \x01(\tR\arequest\"K\n" +
+	"\arequest\x18\x03 \x01(\tR\arequest\x12\x1b\n" +
+	"\bfinalize\x18\xaa\x01 \x01(\bR\bfinalize\"K\n" +
 	"\rControlDevice\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .reprise.v1.ControlDeviceRequestR\arequest\"\x94\x01\n" +
 	"\x10DeviceControlled\x12\x14\n" +

@@ -64,7 +64,7 @@ func (f *finalizer) Receive(from actor.Addr, msg any) {
 			author, other := &reprisev1.Author{User: "operator"}, proto.CloneOf(m.Topology)
 			other.Version, next.Version = next.Version, next.Version+1
 			f.env.Send(from, &meshpb.SetTopology{Topology: other, Author: author, Request: "nothing"})
-			f.env.Send(from, &meshpb.SetTopology{Topology: next, Author: author, Request: finalizeRequest})
+			f.env.Send(from, &meshpb.SetTopology{Topology: next, Author: author, Request: finalizeRequest, Finalize: true})
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (c *Leader) setTopology(next *journalpb.Topology) {
 
 // changeTopology answers an operator with the topology that then holds.
 func (c *Leader) changeTopology(from actor.Addr, m *meshpb.SetTopology) {
-	if m.Topology.GetSemantics() > c.topology.Semantics {
+	if m.Finalize || m.Topology.GetSemantics() > c.topology.Semantics {
 		c.finalize(from, m)
 		return
 	}

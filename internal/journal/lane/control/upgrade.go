@@ -19,13 +19,14 @@ type finalizing struct {
 	request *meshpb.SetTopology
 }
 
-// finalize begins the switch, unless the topology has changed since the operator's survey. Nothing else of the request counts.
+// finalize begins the switch, unless it is made, or the topology has changed since the operator's survey. Nothing else of the request counts.
 func (c *Leader) finalize(from actor.Addr, m *meshpb.SetTopology) {
 	if c.finalizing != nil {
 		c.finalizing.from = from // The sender asks again when an answer is slow.
 		return
 	}
-	if m.Topology.Version != c.topology.Version+1 || m.Topology.Semantics != model.Semantics || !c.writer.Admitting() || c.seal.Epoch == 0 {
+	current := m.Topology.GetVersion() == c.topology.Version+1 && c.topology.Semantics < model.Semantics
+	if !current || m.Topology.Semantics != model.Semantics || !c.writer.Admitting() || c.seal.Epoch == 0 {
 		c.writer.AnswerOnCommit(from, c.topology)
 		return
 	}

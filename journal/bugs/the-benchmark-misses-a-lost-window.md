@@ -2,10 +2,10 @@
 
 **How it showed.** `reprise bench workloads/other/tiny-jobs.json` often failed check 4 on a busy machine: a fault said that news did not reach an agent for some 65 ms, and "no device stood idle in its jobs' windows".
 
-**Verdict.** The faults were true, and the check misses their cause. The check is unchanged, and the calendar now gives such windows more notice.
+**Verdict.** The faults were true, and the check misses their cause. The calendar now gives such windows more notice, and the check [sees who held the device](#overload).
 
 **Cause.** The workload's windows last 20 ms, and moved into freed time with 10 to 60 ms of notice. An agent that hears of a move only after the window's end never opens it.
-Meanwhile the agent follows its old schedule, so the device is held for another job. The benchmark's provider notes a gap only when no window at all is open for 20 ms.
+Meanwhile the agent follows its old schedule, so the device is held for another job. The benchmark's provider noted a gap only when no window at all is open for 20 ms.
 
 **Evidence.** Three runs at `--scale 0.3` on three busy cores had 54, 30 and 30 such faults. In the third, the provider also recorded the job of every window that it opened.
 Each of the 39 jobs that those 30 faults listed had a window, ended in the 300 ms before the fault, in which the device was never held for it. In every fault, another job held the device during such a window.
@@ -40,5 +40,22 @@ Where it gives two figures, the agent confirms after 10 ms and after 30.
 With confirmations, a lost window would always leave its device idle, which check 4 accepts. But check 5 would fail instead, and no fewer windows would be lost.
 The last row was built, with a sixteenth, since a twelfth idled 3.3% of `short-jobs`. The grid measures an agent's delay by the confirmations that it sends at once, so a distant or overloaded agent loses one round of windows, and then gets more notice.
 
-**What is left.** A sudden stall that is longer than a window's notice still loses the window. That is logged and refunded, and check 4 may again see no cause.
-It would, if the provider reported which windows it opened.
+## Overload
+
+`start-storm --scale 0.5` on four cores failed check 4 in each of three runs, with 13 to 47 faults. Its windows last 16 ms, which is less than the shortest gap that the provider noted, and a late agent holds a device for the job that has left it.
+The provider now reports whose each device was at every time. The check demands that a listed job went without its device for 20 ms or a whole window. In one run we tested every listed job of all 112 faults, and each had.
+
+So no refund was wrong, but the agents were healthy, and the grid was late. Three things let that cost them windows.
+
+| Cause | Now |
+|---|---|
+| The delay was measured only when the grid asked, or after a loss. | An agent confirms news of windows at once if that is 25 ms old, one at a time. |
+| It counted up to 260 ms. | Up to a lease, in semantics 6. The excess ends with the next measure, or a stall that is over would idle devices for seconds. |
+| Only `movable` windows allowed for it. | Every booking without a stated time does, in semantics 6. One that lasts longer than the delay stays where it was. |
+
+The same run then had 50 and 137 lapses, and passed check 4 twice. It is too unsteady to show a gain in their number.
+
+**What is left.** A delay that grows faster than its measure comes back [still loses windows](../limits.md#late-news-of-a-short-window), as do turns from the queue that are shorter than the delay.
+Check 5 still fails when a cluster starts too few jobs to book its devices.
+
+**Tests.** `TestAWindowThatOpensOnTimeExplainsNoLapse`, `TestSlowNewsOfWindowsIsConfirmedUnasked` and the transcript `late_news.txt`.

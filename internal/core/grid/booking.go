@@ -171,8 +171,8 @@ func (g *Grid) firstWindow(r *reservation, book *journalpb.Book, d *device, from
 // firstFree is firstWindow without regard for the queue.
 func (g *Grid) firstFree(r *reservation, book *journalpb.Book, d *device, from model.Time) (spans.Span, bool) {
 	free, least, most := g.source(r, d), leastOf(book), model.Time(book.Duration)
-	if r.movable && g.Rules().MovesWithNotice() {
-		from = max(from, g.now()+g.bookingNotice(d, least)-least)
+	if g.Rules().MovesWithNotice() {
+		from = max(from, g.now()+g.bookingNotice(r, book, d, least)-least)
 	}
 	if least == most || !g.Rules().FillsGapsBeforeMaintenance() {
 		return d.earliest(r.part.job.id, free, from, least, most)

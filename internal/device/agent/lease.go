@@ -15,6 +15,9 @@ import (
 // lateNews is how much of a window may pass for want of news, before that counts as a lapse.
 const lateNews = model.Time(250 * time.Millisecond)
 
+// slowNews is an age at which news of a short window is near to coming too late.
+const slowNews = grid.Lead / 2
+
 // idleReportEvery, an agent that holds its devices idle reports the time that they have lost. The grid refunds none that is much older.
 const idleReportEvery = grid.Silence / 2
 
@@ -32,6 +35,10 @@ type lease struct {
 	wanted, confirmed model.Epoch
 	// seq is that of the latest confirmation.
 	seq uint64
+	// timedSeq is that of one by which the grid will measure its delay from the seal at timedFrom, or 0. wasSlow says that the last measure was over lateNews.
+	timedSeq  uint64
+	timedFrom model.Time
+	wasSlow   bool
 	// lapsedAt is the time of the last schedule before a lapse that is yet to be reported, or 0.
 	lapsedAt model.Time
 	// recoveredAt is the end of the latest lapse that has been reported.
@@ -85,6 +92,7 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 	}
 	a.lease.holdsUntil = a.env.Uptime() + time.Duration(model.LeaseEnd(model.Time(update.GetTime()))+model.RunOn-now)
 	a.lease.wanted = max(a.lease.wanted, model.Epoch(schedule.GetConfirm()))
+	a.noteAge(update, now)
 	late := func(w *journalpb.Window) bool {
 		known := a.windows[idOf(w)]
 		return overdueAt(model.Time(w.GetStart()), model.Time(w.GetEnd())) <= now && (known == nil || known.Start != model.Time(w.GetStart()))
@@ -103,6 +111,17 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 		a.due, a.restUntil = true, 0
 	}
 	a.due = a.due || len(a.active) > 0
+}
+
+// noteAge confirms news of windows unasked if it is slow, so that the grid gives more notice before any is lost. It also confirms the first that follows a very slow one.
+func (a *Agent) noteAge(update *meshpb.ScheduleUpdate, now model.Time) {
+	l, sealed, schedule := &a.lease, model.Time(update.GetTime()), update.GetSchedule()
+	if l.timedSeq != 0 && schedule.GetAppliedSeq() >= l.timedSeq {
+		l.timedSeq, l.wasSlow = 0, sealed-l.timedFrom > lateNews
+	}
+	if l.inForce && l.timedSeq == 0 && len(schedule.GetAdded()) > 0 && !update.GetWhole() && (l.wasSlow || now-sealed >= slowNews) {
+		l.wanted = max(l.wanted, model.Epoch(update.GetEpoch()))
+	}
 }
 
 // forgetFrom drops the windows that start at or after some time.
@@ -135,6 +154,9 @@ func (a *Agent) sendHeard(lapse *journalpb.Lapse) {
 		a.lease.accounted, heard.Through = a.gridTime, int64(a.gridTime)
 	}
 	a.lease.seq = a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: heard}})
+	if heard.Prompt || lapse != nil {
+		a.lease.timedSeq, a.lease.timedFrom = a.lease.seq, a.gridTime
+	}
 }
 
 // account says that windows have been run so far: when one has ended, and about once in a lease while

@@ -145,7 +145,7 @@ func plants(ctx context.Context, r *run) []plant {
 		})},
 		{"a lapse that nothing explains", check.Containment, "has no cause", func(e *check.Evidence) {
 			withLapses(func(*reprisev1.Fault) {})(e)
-			e.NodeFaults, e.Outcome.Gaps = false, nil
+			e.NodeFaults, e.Outcome.Turns = false, nil
 		}},
 		{"an outsider that is told", check.Containment, "were told", inResults(func(t *traffic.Tally) { t.Told++ })},
 		{"a delivery after termination", check.Containment, "had a delivery", inBlocks(func(b *reprisev1.Block) {

@@ -48,8 +48,8 @@ type gridLog struct {
 	numbers map[string]int
 	// windows holds each device's granted windows that have not ended, in order, and ended its latest that have.
 	windows, ended [][]window
-	// gaps holds those that the providers saw, by device.
-	gaps map[int][]load.Gap
+	// turns holds those that the providers saw, by device.
+	turns map[int][]load.Turn
 	// failedAt holds the time of each device's latest failure.
 	failedAt map[int]int64
 	// unlogged counts the injected failures that no fault has matched yet, by their devices.
@@ -69,14 +69,14 @@ func (c *checker) checkGrid(ctx context.Context) {
 	g := &gridLog{
 		checker: c, live: map[uint64]*job{}, numbers: map[string]int{},
 		windows: make([][]window, len(c.Plan.Devices)), ended: make([][]window, len(c.Plan.Devices)),
-		gaps: map[int][]load.Gap{}, failedAt: map[int]int64{}, unlogged: map[string]int{},
+		turns: map[int][]load.Turn{}, failedAt: map[int]int64{}, unlogged: map[string]int{},
 		faults: map[uint64]map[int]bool{}, owed: map[member]uint64{}, sweeping: map[member]uint64{}, heirs: heirs.New(),
 	}
 	for device := range c.Plan.Devices {
 		g.numbers[c.Plan.DeviceName(device)] = device
 	}
-	for _, gap := range c.Outcome.Gaps {
-		g.gaps[gap.Device] = append(g.gaps[gap.Device], gap)
+	for _, turn := range c.Outcome.Turns {
+		g.turns[turn.Device] = append(g.turns[turn.Device], turn)
 	}
 	for _, devices := range c.Outcome.Downs {
 		var names []string
@@ -210,6 +210,7 @@ func (g *gridLog) reservationEvent(block *reprisev1.Block, e *reprisev1.Reservat
 			j.revoked[reservation{id: model.SharedReservation(int(e.Part), e.Id)}] = block.Epoch
 		}
 	case reprisev1.ReservationEvent_KIND_RELEASED, reprisev1.ReservationEvent_KIND_FORFEITED:
+		g.keepBegun(device, w, now)
 		if held := g.takeBack(device, w, now); held && j != nil && j.closingAt == 0 {
 			g.violation(Containment, "job %d lost reservation %d while it was running", j.ID, e.Id)
 		}

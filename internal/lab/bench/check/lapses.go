@@ -8,11 +8,15 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 )
 
-// lapseReach is how far back a lapse may name windows.
-const lapseReach = int64(15 * time.Second)
+const (
+	// lapseReach is how far back a lapse may name windows.
+	lapseReach = int64(15 * time.Second)
+	// leastLoss is less than the grid logs of any window that was opened, and more than every window loses by opening an instant late.
+	leastLoss = int64(20 * time.Millisecond)
+)
 
-// lapse demands that each listed job uses a listed device. Unless a node fault explains it, the provider must also have seen a
-// device stand idle in such a job's window, whose results then count against the limit on idle time.
+// lapse demands that each listed job uses a listed device. Unless a node fault explains it, the provider must also have seen
+// such a job go without its device for much of a window.
 // The jobs enter no scope here, so none may be told or lose a reservation in this fault's name.
 func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 	devices := map[int]bool{}
@@ -37,26 +41,33 @@ func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 	}
 	g.verdict.Faults++
 	g.verdict.Affected += len(listed)
+	if g.NodeFaults {
+		return
+	}
 	now := block.Time.AsTime().UnixNano()
-	seen := func(gap load.Gap) bool {
-		lostIt := func(w window) bool { return listed[w.job] && w.lostTo(gap, now) }
-		// The grid's calendar is blind to faults, so a lapse also lists the windows that wait for a device that is down.
-		failedAt := g.failedAt[gap.Device]
-		wasDown := gap.Start < failedAt && max(failedAt, now-lapseReach) < gap.End
-		return wasDown || slices.ContainsFunc(g.ended[gap.Device], lostIt) || slices.ContainsFunc(g.windows[gap.Device], lostIt)
-	}
-	explained := g.NodeFaults
 	for device := range devices {
-		explained = explained || slices.ContainsFunc(g.gaps[device], seen)
+		turns, failedAt := g.turns[device], g.failedAt[device]
+		// The grid's calendar is blind to faults, so a lapse also lists the windows that wait for a device that is down.
+		wasDown := func(t load.Turn) bool {
+			return t.Cell == 0 && t.End-t.Start >= leastLoss && t.Start < failedAt && max(failedAt, now-lapseReach) < t.End
+		}
+		lost := func(w window) bool { return listed[w.job] && w.lostIn(turns, now) }
+		if slices.ContainsFunc(turns, wasDown) || slices.ContainsFunc(g.ended[device], lost) || slices.ContainsFunc(g.windows[device], lost) {
+			return
+		}
 	}
-	if !explained {
-		g.violation(Containment, "fault %d in epoch %d has no cause: no node failed, and no device stood idle in its jobs' windows: %s", f.Id, block.Epoch, f.Detail)
-	}
+	g.violation(Containment, "fault %d in epoch %d has no cause: no node failed, and its jobs had their windows: %s", f.Id, block.Epoch, f.Detail)
 }
 
-// lostTo reports whether a gap took much of the window lately. Every window opens an instant late, so the gap before it always takes a little.
-func (w window) lostTo(gap load.Gap, now int64) bool {
-	return min(w.end, gap.End, now)-max(w.start, gap.Start, now-lapseReach) >= min(int64(load.ShortestGap), w.end-w.start)
+// lostIn reports whether the device has lately been idle, or open for other windows, for much of this one.
+func (w window) lostIn(turns []load.Turn, now int64) bool {
+	var lost int64
+	for _, t := range turns {
+		if uint64(t.Cell.Job()) != w.job || t.Cell.Part() != int(w.part) || t.Reservation != w.id {
+			lost += max(0, min(w.end, t.End, now)-max(w.start, t.Start, now-lapseReach))
+		}
+	}
+	return lost >= min(leastLoss, w.end-w.start)
 }
 
 // retire takes the windows that are over from a device's list, and keeps those that a lapse may yet name.
@@ -69,4 +80,12 @@ func (g *gridLog) retire(device int, now int64) {
 		ended = ended[1:]
 	}
 	g.windows[device], g.ended[device] = windows, ended
+}
+
+// keepBegun keeps as much of a window that is given up as a lapse may yet name.
+func (g *gridLog) keepBegun(device int, w window, now int64) {
+	if now-w.start >= min(leastLoss, w.end-w.start) {
+		w.end = min(w.end, now)
+		g.ended[device] = append(g.ended[device], w)
+	}
 }

@@ -1,14 +1,17 @@
 package check
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 )
 
 func TestAWindowThatOpensOnTimeExplainsNoLapse(t *testing.T) {
 	const start, now = int64(time.Second), int64(3 * time.Second)
+	own, other := model.CellOf(1, 0, 1), model.CellOf(2, 0, 1)
 	for _, c := range []struct {
 		length, late time.Duration
 		lost         bool
@@ -16,10 +19,16 @@ func TestAWindowThatOpensOnTimeExplainsNoLapse(t *testing.T) {
 		{time.Second, time.Millisecond, false},
 		{time.Second, 50 * time.Millisecond, true},
 		{5 * time.Millisecond, time.Second, true},
+		{16 * time.Millisecond, 15 * time.Millisecond, false},
+		{16 * time.Millisecond, 16 * time.Millisecond, true},
 	} {
-		w := window{start: start, end: start + int64(c.length)}
-		if lost := w.lostTo(load.Gap{End: start + int64(c.late)}, now); lost != c.lost {
-			t.Errorf("a window of %v that opened %v late: lost is %v", c.length, c.late, lost)
+		w, opened := window{1, reservation{id: 7}, start, start + int64(c.length)}, start+int64(c.late)
+		// Until then the device is idle, or its agent follows an old schedule.
+		for _, before := range []load.Turn{{End: opened}, {Cell: other, Reservation: 7, End: opened}} {
+			turns := []load.Turn{before, {Cell: own, Reservation: 7, Start: opened, End: math.MaxInt64}}
+			if lost := w.lostIn(turns, now); lost != c.lost {
+				t.Errorf("a window of %v that opened %v late, after %+v: lost is %v", c.length, c.late, before, lost)
+			}
 		}
 	}
 }

@@ -119,7 +119,7 @@ type Account struct {
 	// The rest is a provider's, and is as in an Outcome.
 	Downs         [][]int
 	Results, Idle uint64
-	Gaps          []Gap
+	Turns         []Turn
 }
 
 // close hands over the books' content. A reply that comes later only takes its input off the next account.
@@ -156,5 +156,5 @@ func (a *Account) addTo(o *Outcome, jobs map[uint64]*Job, warmUp time.Duration) 
 	o.Unacknowledged += a.Unacknowledged
 	o.Scored = max(o.Scored, a.LastReply-warmUp)
 	o.Downs, o.Results, o.Idle = append(o.Downs, a.Downs...), o.Results+a.Results, o.Idle+a.Idle
-	o.Gaps = append(o.Gaps, a.Gaps...)
+	o.Turns = append(o.Turns, a.Turns...)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/lab/bench/hog"
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/lab/bench/waits"
@@ -31,8 +32,8 @@ type Outcome struct {
 	WarmUp Volume
 	// Results counts the scored results of working devices, and Idle those that no window held.
 	Results, Idle uint64
-	// Gaps lists the stretches in which providers had no window open on a device.
-	Gaps []Gap
+	// Turns lists whose each device was at every time, as its provider saw it.
+	Turns []Turn
 	// TelemetryLag is how long the last epoch of the run took to become readable.
 	TelemetryLag time.Duration
 	// ReadRecords counts the telemetry records that readers received.
@@ -130,11 +131,10 @@ type Replay struct {
 	Err     error
 }
 
-// Gap is a stretch of at least ShortestGap without an open window, in logical time.
-type Gap struct {
-	Device     int
-	Start, End int64
+// Turn is a stretch of logical time in which a device was open for one window, or with no cell, for none.
+type Turn struct {
+	Device      int
+	Cell        model.CellID
+	Reservation uint64
+	Start, End  int64
 }
-
-// ShortestGap is less than any loss that the grid logs, and more than lies between two windows that adjoin.
-const ShortestGap = 20 * time.Millisecond

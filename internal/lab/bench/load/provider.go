@@ -37,7 +37,7 @@ type provider struct {
 	next          time.Duration
 	downs         [][]int
 	results, idle uint64
-	gaps          []Gap
+	turns         []Turn
 	// result and its payload are reused, as the agent copies them.
 	result agent.Result
 }
@@ -50,9 +50,8 @@ type device struct {
 	// window is the latest that held the device, and totals those of its job.
 	window *agent.Window
 	totals *traffic.Totals
-	// open says that it has a window, and closedAt when its last one was released.
-	open     bool
-	closedAt model.Time
+	// turn is the one that has not ended.
+	turn Turn
 }
 
 // change is the start (+1) or end (-1) of a failure of some of a provider's devices.
@@ -108,21 +107,27 @@ func (p *provider) Describe() (string, []*reprisev1.Device) {
 	return p.plan.ProviderName(p.number), devices
 }
 
-// Acquire only notes a gap: the devices run whether or not a window holds them.
+// Acquire only notes a turn: the devices run whether or not a window holds them.
 func (p *provider) Acquire(now model.Time, w *agent.Window) {
 	p.Lock()
 	defer p.Unlock()
-	d := p.devices[w.Device]
-	if d.open = true; time.Duration(now-d.closedAt) >= ShortestGap {
-		p.gaps = append(p.gaps, Gap{d.number, int64(d.closedAt), int64(now)})
-	}
+	p.endTurn(p.devices[w.Device], Turn{Cell: w.Cell, Reservation: w.Reservation, Start: int64(now)})
 }
 
 func (p *provider) Release(now model.Time, w *agent.Window) {
 	p.Lock()
 	defer p.Unlock()
-	d := p.devices[w.Device]
-	d.open, d.closedAt = false, min(now, w.End)
+	p.endTurn(p.devices[w.Device], Turn{Start: int64(min(now, w.End))})
+}
+
+func (p *provider) endTurn(d *device, next Turn) {
+	p.turns, d.turn = append(p.turns, d.turnUntil(next.Start)), next
+}
+
+func (d *device) turnUntil(end int64) Turn {
+	turn := d.turn
+	turn.Device, turn.End = d.number, end
+	return turn
 }
 
 // Start is never called, as the handler gives the devices no commands.
@@ -272,11 +277,9 @@ func (p *provider) account() Account {
 	a := p.close()
 	p.Lock()
 	defer p.Unlock()
-	a.Downs, a.Results, a.Idle, a.Gaps = p.downs, p.results, p.idle, slices.Clone(p.gaps)
+	a.Downs, a.Results, a.Idle, a.Turns = p.downs, p.results, p.idle, slices.Clone(p.turns)
 	for _, d := range p.devices {
-		if !d.open {
-			a.Gaps = append(a.Gaps, Gap{d.number, int64(d.closedAt), math.MaxInt64})
-		}
+		a.Turns = append(a.Turns, d.turnUntil(math.MaxInt64))
 	}
 	return a
 }

@@ -1,0 +1,5 @@
+package rules
+
+// AllowsForLateNews says that a booking without a stated time ends after its agent will hear of it, even if that takes a second.
+// Before, only movable ones did, and only up to 260 ms.
+func (s Set) AllowsForLateNews() bool { return s.Version() >= 6 }

@@ -89,7 +89,7 @@ An answer counts twice its size while it is sent, or three times as JSON. A conn
 - A node may take a moment to check a job's first reply, and other jobs' replies pass it meanwhile.
 - `WatchJobs` may be resumed after more than 30 s. You may then hear again of an untrusted job that ended up to ten minutes before your epoch, and after a long absence of any that was ever amended.
 - `WatchJobs` and `Replies` end with `unavailable` when their node has seen no new epoch for 3 s, and `Logs` when no replica has answered for 15 s. A `Replies` stream that falls 32 MiB behind is ended. So is any request that has read nothing for 2 s, once its caller's unread answers pass 64 MiB or the node's room is half used.
-- A lane remembers up to 1,048,576 pairs of a session and a part, each for at least ten minutes, so it takes about 1,600 new ones a second. A job that has a third as many as the lane has left gets no new ones, so keep one session for many messages.
+- A lane remembers up to 1,048,576 pairs of a session and a part, each for at least ten minutes unless [its job has ended](late-retries.md#short-jobs), so lasting jobs take about 1,600 new ones a second. A job that has a third as many as the lane has left gets no new ones, so keep one session for many messages.
 - One `Send` gets at most 32 MiB of replies. Past that it fails with `failed_precondition`, and smaller repeats of the same messages get them. `reprise send --request-id --reply` prints the first reply only once it is verified.
 - Every node holds the last minute's replies, up to 32 MiB, and reads older ones from the listed jobs' logs. A cursor of another lineage gets `data_loss`.
 - A change to a provider counts as one to each of its devices. The actions `fail` and `restore` may leave `replaces` out, and then take effect whenever they arrive. Cancelling and revoking need no version, since neither can be undone.

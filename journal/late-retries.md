@@ -28,6 +28,20 @@ Those are gone from the lane, so the change of rules sets a horizon for every ce
 from before the upgrade. So the search that was too dear for every new session runs for these alone: the gateway reads the cell's inputs up to ten minutes before
 the change, which for a younger job is none. It drops what it finds there, and refuses only if that takes over 2 s. The same search now softens the other horizon.
 
+### Short jobs
+
+A lane kept an ended job's sessions for ten minutes, and holds 2^20. So it could start 1,750 jobs a second that each get a message, and no more after ten minutes.
+
+| Option | Fault |
+|---|---|
+| A higher bound | 5,000 a second would be 3 million sessions, and 120 MB in each checkpoint. |
+| A shorter period for ended jobs | A gateway searches the journal only for a job that it knows to be old. Half of the period is its margin for a pause, and a repeat that outwaits it is saved twice. |
+| One horizon for the lane | Every new session without a recent `after_epoch` would need a search, also of a service that is years old. |
+| **A bit for each job in place of its sessions** (chosen) | A retry after 20 s costs a search of that job's inputs. |
+
+The bit lasts as long as the sessions would have, so the lane itself says when it cannot tell, and no margin shrinks. Sixty-four jobs share an entry, so ten minutes at 5,000 a second take 47,000.
+Only a lane with 65,536 sessions does this. Its leader asks the grid every 2 s, about as many at a time, so that neither pauses for long. That would carry about 30,000 a second; `TestShortJobsDoNotFillALane` plays 5,000. It waits for semantics 6, since it changes the ledger.
+
 ## Submissions
 
 The catalog has every job, so the gateway looks the id up there, and passes on the time that the catalog had reached. The grid remembers

@@ -33,8 +33,7 @@ A lane remembers each session of each job for ten minutes, to drop retries. At t
 
 Sessions now lie in pages by job. Copies share a page until one writes to it, a sweep skips those without an idle session, and the lane's reader encodes the ledger. A copy that reads old entries waits for that.
 
-After seven minutes the lane also refused every new job's first message, at its bound of 524,288. That is now twice as high, so a lane takes about 1,600 new sessions a second for good. More need more lanes.
-Forgetting an ended job's sessions sooner would be cheaper, but gateways would then have to search the journal for more of the retries.
+After seven minutes the lane also refused every new job's first message, at its bound of 524,288. That is now twice as high, so a lane takes about 1,600 new sessions a second for good. A crowded lane now [forgets ended jobs' sessions sooner](late-retries.md#short-jobs).
 
 ## The beat
 

@@ -40,7 +40,7 @@ func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inpu
 		lane := doubt.Cell.Lane()
 		last, failure := g.recall(ctx, giveUp, doubt, inputs[lane])
 		if failure != nil {
-			return saved, err
+			return saved, failure
 		} else if last > 0 {
 			found.Add(uplink.Saved{First: doubt.Through, Last: doubt.Through, Repeated: true})
 		}
@@ -91,13 +91,11 @@ func (g *Gateway) recallEnded(ctx context.Context, all pieces, jobs map[uint64]*
 					continue
 				}
 				searched[in.Cell] = true
-				doubt, short := &producer.ForgottenError{Cell: in.Cell, Through: through}, in.Epoch+shortSearch > through
+				doubt := &producer.ForgottenError{Cell: in.Cell, Through: through}
 				searches.Go(func() error {
 					last, err := g.recall(ctx, giveUp, doubt, messages)
-					if err != nil && short {
-						return refuse(connect.CodeUnavailable, "job %d has ended, and its history does not say whether it has this message already: %v", doubt.Cell.Job(), err)
-					} else if err != nil {
-						return doubt
+					if err != nil {
+						return err
 					} else if last > 0 {
 						mu.Lock()
 						defer mu.Unlock()
@@ -119,7 +117,7 @@ func (g *Gateway) recallEnded(ctx context.Context, all pieces, jobs map[uint64]*
 
 var errPastDoubt = errors.New("the lane remembers all that is later")
 
-// recall returns the highest number that the session of some messages to a cell had in the epochs in doubt, or 0.
+// recall returns the highest number that the session of some messages to a cell had in the epochs in doubt, or 0. Its error is for the caller.
 func (g *Gateway) recall(ctx context.Context, giveUp time.Time, doubt *producer.ForgottenError, messages []byte) (last uint64, _ error) {
 	source, from := uint64(0), doubt.Through
 	for in := range model.Inputs(messages) {
@@ -144,10 +142,13 @@ func (g *Gateway) recall(ctx context.Context, giveUp time.Time, doubt *producer.
 		}
 		return nil
 	})
-	if errors.Is(err, errPastDoubt) {
+	switch {
+	case err == nil || errors.Is(err, errPastDoubt):
 		return last, nil
+	case from+shortSearch > doubt.Through:
+		return 0, refuse(connect.CodeUnavailable, "the history of job %d does not say yet whether it has this message already: %v", doubt.Cell.Job(), err)
 	}
-	return last, err
+	return 0, doubt
 }
 
 // withoutRepeats drops a cell's messages through a number, and places its others after the epochs in doubt.

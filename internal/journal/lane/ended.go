@@ -7,16 +7,21 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// askEndedTicks apart, a data lane asks the grid which of its clients' jobs have ended.
-const askEndedTicks = 300
+// askEndedTicks apart, a data lane asks the grid which of its clients' jobs have ended. A crowded one also asks every askCrowdedTicks.
+const askEndedTicks, askCrowdedTicks = 300, 20
 
 func (d *dataDuties) askEnded() {
-	if d.ticks%askEndedTicks != 0 {
-		return
+	if d.ticks%askEndedTicks == 0 {
+		d.askAbout(d.writer.Streams.IdleJobs(), d.ticks/askEndedTicks)
+	} else if d.ticks%askCrowdedTicks == 0 {
+		d.askAbout(d.writer.Streams.CrowdingJobs(), d.ticks/askCrowdedTicks)
 	}
-	if jobs := d.writer.Streams.IdleJobs(); len(jobs) > 0 {
+}
+
+func (d *dataDuties) askAbout(jobs []uint64, turn int) {
+	if len(jobs) > 0 {
 		hosts := d.log.Topology.Lanes[model.ControlLane].Replicas
-		host := model.NodeID(hosts[d.ticks/askEndedTicks%len(hosts)])
+		host := model.NodeID(hosts[turn%len(hosts)])
 		query := &journalpb.Query{Kind: &journalpb.Query_EndedAmong{EndedAmong: &journalpb.JobList{Jobs: jobs}}}
 		d.env.Send(actor.Addr{Node: host, Port: actor.PortGrid}, &meshpb.GridQuery{Query: query})
 	}

@@ -3,7 +3,7 @@ package ledger
 import "github.com/reprise-grid/reprise/internal/core/model"
 
 const (
-	// maxClients bounds a lane's streams of clients, idle or not. That allows about 1,600 new ones a second.
+	// maxClients bounds a lane's streams of clients, idle or not. Live jobs keep theirs for the RetryPeriod, which allows them about 1,600 new ones a second.
 	maxClients = 1 << 20
 	// A job gets a new stream while the lane has more than leftPerOwn left for each of the job's own.
 	leftPerOwn = 3

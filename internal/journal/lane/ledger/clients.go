@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -26,8 +27,9 @@ var earlierRulesKey = streamKey{kind: uint64(model.KindMarker)}
 
 // Horizon returns the last epoch in which a forgotten stream to a cell can have been used, or 0. If a time is known too, it returns that.
 func (s *Streams) Horizon(cell model.CellID) (model.Epoch, model.Time) {
-	if own, set := s.clients.get(horizonKey(cell)); set {
-		return own.epoch, 0
+	own, set := s.clients.get(horizonKey(cell))
+	if marked := s.markedThrough(cell.Job()); set || marked != 0 {
+		return max(own.epoch, marked), 0
 	}
 	all := s.last[earlierRulesKey]
 	return all.epoch, model.Time(all.touched)
@@ -52,6 +54,11 @@ func (s *Streams) IdleJobs() (jobs []uint64) {
 	for key := range s.idleClients() {
 		jobs = append(jobs, uint64(key.cell.Job()))
 	}
+	return s.withSurplus(jobs)
+}
+
+// withSurplus adds the jobs whose agents could be forgotten, and sorts them all.
+func (s *Streams) withSurplus(jobs []uint64) []uint64 {
 	jobs = s.agents.appendSurplusJobs(jobs)
 	slices.Sort(jobs)
 	return slices.Compact(jobs)
@@ -60,10 +67,24 @@ func (s *Streams) IdleJobs() (jobs []uint64) {
 // ForgetEnded forgets the idle streams and the horizons of jobs, which are in order.
 func (s *Streams) ForgetEnded(jobs []uint64) {
 	s.agents.forgetEnded(jobs)
-	for key := range s.idleClients() {
-		if _, ended := slices.BinarySearch(jobs, uint64(key.cell.Job())); ended {
-			s.clients.delete(key)
+	idle := int64(s.now) - int64(RetryPeriod)
+	before := idle
+	if s.rules.MarksForgottenJobs() {
+		before = int64(s.now) - int64(earlyPeriod)
+	}
+	for len(jobs) > 0 {
+		number := model.JobID(jobs[0] / jobsPerPage)
+		end := sort.Search(len(jobs), func(i int) bool { return model.JobID(jobs[i]/jobsPerPage) > number })
+		if p := s.clients.of[number]; p != nil {
+			for key, at := range p.touchedBefore(before) {
+				if _, ended := slices.BinarySearch(jobs[:end], uint64(key.cell.Job())); !ended {
+					continue
+				} else if s.clients.delete(key); at.touched >= idle {
+					s.mark(key.cell.Job(), at)
+				}
+			}
 		}
+		jobs = jobs[max(end, 1):]
 	}
 }
 

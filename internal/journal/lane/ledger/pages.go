@@ -11,7 +11,7 @@ import (
 // jobsPerPage consecutive jobs share a page.
 const jobsPerPage = 1024
 
-// pages holds the streams of clients. Where jobs are short, nearly all are of jobs that have ended, and only wait out the RetryPeriod.
+// pages holds the streams of clients. Where jobs are short, nearly all are of jobs that have ended, and only wait to be forgotten.
 // Those lie together, so a copy shares their pages, and a search for idle streams passes them by. The zero value is empty.
 type pages struct {
 	of    map[model.JobID]*page
@@ -65,19 +65,30 @@ func (all *pages) delete(key streamKey) {
 }
 
 // touchedBefore yields streams in no order. The one that it has yielded may be deleted.
+func (p *page) touchedBefore(t int64) iter.Seq2[streamKey, position] {
+	return func(yield func(streamKey, position) bool) {
+		if p.oldest >= t {
+			return
+		}
+		oldest := int64(math.MaxInt64)
+		for key, at := range p.last {
+			if oldest = min(oldest, at.touched); at.touched < t && !yield(key, at) {
+				return
+			}
+		}
+		p.oldest = oldest
+	}
+}
+
+// touchedBefore is that of every page.
 func (all *pages) touchedBefore(t int64) iter.Seq2[streamKey, position] {
 	return func(yield func(streamKey, position) bool) {
 		for _, p := range all.of {
-			if p.oldest >= t {
-				continue
-			}
-			oldest := int64(math.MaxInt64)
-			for key, at := range p.last {
-				if oldest = min(oldest, at.touched); at.touched < t && !yield(key, at) {
+			for key, at := range p.touchedBefore(t) {
+				if !yield(key, at) {
 					return
 				}
 			}
-			p.oldest = oldest
 		}
 	}
 }

@@ -46,9 +46,10 @@ type Streams struct {
 	epoch, settled model.Epoch
 	rules          rules.Set
 	agents         cellAgents
-	// census and charges are no part of the state. Only a leader's copy has them.
-	census  *census
-	charges charges
+	// The rest is no part of the state. Only a leader's copy has it. nextPage is where CrowdingJobs goes on.
+	census   *census
+	charges  charges
+	nextPage model.JobID
 }
 
 type streamKey struct {
@@ -180,7 +181,7 @@ func (s *Streams) expired(key streamKey, at position) bool {
 	switch model.Kind(key.kind) {
 	case model.KindCrossing:
 		return model.Epoch(at.touched)+sweepEvery <= s.settled
-	case model.KindChunk:
+	case model.KindChunk, model.KindEnded:
 		return int64(s.now)-at.touched > int64(RetryPeriod)
 	default:
 		return !s.rules.KeepsStreams() && s.idleIncarnation(key, at)

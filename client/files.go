@@ -71,6 +71,12 @@ func NewContent(name string, from io.ReaderAt, size int64) (*Content, error) {
 // SHA256 is in hexadecimal.
 func (c *Content) SHA256() string { return hex.EncodeToString(c.layout.Sha256) }
 
+// Under stores the content under a key in place of its hash. Only a runner may, for the list of what a script has left.
+func (c *Content) Under(key [sha256.Size]byte) *Content {
+	c.layout.Sha256 = key[:]
+	return c
+}
+
 // Size is in bytes.
 func (c *Content) Size() int64 { return int64(c.layout.Size) }
 

@@ -28,6 +28,20 @@ Each file waits for its own upload and entry. On three cores of a crowded machin
 Two things went wrong in the first version. A refused file [interrupted the script](bugs/a-refused-save-interrupted-its-script.md), over 30 times in a row.
 And each kept file counted as progress, so a script that always crashes and writes something new would never have failed. Files are kept at its last allowed crash, and count for nothing.
 
+## A job that is ended under its script
+
+A cancelled or terminated job logs nothing more, so its script's files were deleted: all that a long run had written.
+
+| Option | Against |
+|---|---|
+| `cancel` first asks the script to stop, and waits for its files | Devices would stay held for as long as an upload takes, and a fault or a limit asks nobody. |
+| The grid records the files with the end of the turn | It is a replayed rule, and puts names into the grid's state. |
+| **The runner stores a list of the files under a fixed key, and then the files** | The log does not name them, so evidence does not pin them and a rerun does not compare them. |
+
+Only the last was built. A claim's key need not be its content's hash, and the store refuses a second content for one key, so the list is written once and no format changed. Only the job's runner may store it,
+or anything else after the end. The list goes first, so whatever the owner's limit or the loss of the runner keeps out is still named. If not even the list fits, nothing is.
+A summary waits until the runner has let the job go, and until then the status is `not confirmed`.
+
 ## Seeing what is read
 
 | Option | Against |

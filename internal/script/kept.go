@@ -53,15 +53,28 @@ type keeper struct {
 
 // keepFiles makes outputs of the files that an ended script has created or changed in its working folder, and returns those that it could not.
 func (h *host) keepFiles(ctx context.Context, given []record.File, working string) (unkept []record.Unkept, err error) {
+	err = h.withLeftovers(given, working, func(k *keeper) error {
+		err := k.keepAll(ctx)
+		unkept = k.unkept
+		return err
+	})
+	return unkept, err
+}
+
+// withLeftovers lends use a keeper of the working folder, unless the script had none.
+func (h *host) withLeftovers(given []record.File, working string, use func(*keeper) error) (err error) {
+	unreadable := func(why string) error {
+		return use(&keeper{leftovers: &leftovers{unkept: []record.Unkept{{Name: ".", Why: why}}}})
+	}
 	root := h.folder
 	if h.options.Hosted.Isolation != nil && root == nil {
-		return nil, nil
+		return nil
 	} else if root == nil {
 		if _, err := os.Readlink(working); err == nil {
-			return []record.Unkept{{Name: ".", Why: isLink}}, nil
+			return unreadable(isLink)
 		}
 		if root, err = os.OpenRoot(working); err != nil {
-			return []record.Unkept{{Name: ".", Why: reasonOf(err)}}, nil
+			return unreadable(reasonOf(err))
 		}
 		defer root.Close()
 	}
@@ -72,6 +85,10 @@ func (h *host) keepFiles(ctx context.Context, given []record.File, working strin
 	for _, e := range h.lastSaved {
 		k.noteSave(e)
 	}
+	return use(k)
+}
+
+func (k *keeper) keepAll(ctx context.Context) error {
 	keeping, ctx := errgroup.WithContext(ctx)
 	turns := semaphore.NewWeighted(smallAtOnce)
 	for i, file := range k.files {
@@ -80,7 +97,7 @@ func (h *host) keepFiles(ctx context.Context, given []record.File, working strin
 			weight = smallAtOnce / filesAtOnce
 		}
 		if err := turns.Acquire(ctx, weight); err != nil {
-			return nil, cmp.Or(keeping.Wait(), err)
+			return cmp.Or(keeping.Wait(), err)
 		}
 		keeping.Go(func() error {
 			defer turns.Release(weight)
@@ -92,9 +109,9 @@ func (h *host) keepFiles(ctx context.Context, given []record.File, working strin
 			return cmp.Or(err, ctx.Err())
 		})
 	}
-	err = keeping.Wait()
+	err := keeping.Wait()
 	slices.SortFunc(k.unkept, func(a, b record.Unkept) int { return cmp.Compare(a.Name, b.Name) })
-	return k.unkept, err
+	return err
 }
 
 func (k *keeper) noteSave(e record.Entry) {

@@ -125,6 +125,30 @@ def test_a_runner_keeps_the_files_of_a_script_that_fails(submit, ending, options
     assert (job.wait(PATIENCE_S).state, len(job.outputs["fit"]), len(confirmed(job).warnings)) == ("failed", 8, 1)
 
 
+def stopped_midway(submit, source, stop=reprise.Job.cancel, **options):
+    job = submit(f"{source}\nprint('ready', flush=True), os.system('sleep 600')", **options)
+    eventually(job.output)
+    stop(job)
+    return job, job.wait(PATIENCE_S).state
+
+
+@pytest.mark.parametrize(("stop", "state"), [(reprise.Job.cancel, "cancelled"), (reprise.Job.finish, "failed")])
+def test_a_runner_keeps_the_files_of_a_script_whose_job_is_ended_under_it(grid, submit, stop, state):
+    job, ended = stopped_midway(submit, LEAVING, stop)
+    assert (ended, dict(job.outputs)) == (state, KEPT | {"same.csv": b"same"})
+    assert [each.split('"')[1] for each in confirmed(job).warnings][:3] == [".env", "a\\nb", "env"]
+    with pytest.raises(reprise.RepriseError):
+        dict(reprise.connect(grid.config, user="stranger").job(job.id).outputs)
+
+
+def test_a_cancelled_scripts_files_beyond_their_owners_limit_are_named(grid, submit):
+    source = "Path('large').write_bytes(os.urandom(41 << 20)), [Path(str(n)).write_text(str(n)) for n in range(300)]"
+    job, _ = stopped_midway(submit, source, client=reprise.connect(grid.config, user="cancelling"))
+    assert set(job.outputs) == set(map(str, range(300))) and job.outputs["299"] == b"299"
+    (warning,) = confirmed(job).warnings
+    assert '"large"' in warning and "files_mib" in warning
+
+
 def test_files_beyond_their_owners_limit_are_named_and_the_others_are_kept(grid, submit):
     source = "Path('large').write_bytes(os.urandom(41 << 20)), [Path(str(n)).write_text(str(n)) for n in range(200)]"
     job = submit(source, client=reprise.connect(grid.config, user="limited"))

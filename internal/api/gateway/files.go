@@ -56,7 +56,7 @@ func (g *Gateway) takerOfFiles(ctx context.Context, id uint64) (files.Job, error
 	case err != nil:
 	case !job.takesFrom(access.CallerOf(ctx)):
 		err = refuse(connect.CodePermissionDenied, "only its owner may give job %d files", id)
-	case !job.mayBeScript || job.ended:
+	case !job.mayBeScript || job.ended && access.CallerOf(ctx).Job != id: // Its runner stores what the script has left.
 		err = refuse(connect.CodeFailedPrecondition, "job %d takes no files, as it has ended or is not a Python script's", id)
 	}
 	return taker, err
@@ -67,6 +67,10 @@ func (g *Gateway) KeepFiles(ctx context.Context, r *connect.Request[reprisev1.Ke
 	job, err := g.takerOfFiles(ctx, r.Msg.Job)
 	if err != nil {
 		return nil, err
+	}
+	isList := func(file *reprisev1.FileLayout) bool { return bytes.Equal(file.Sha256, record.LeftKey[:]) }
+	if access.CallerOf(ctx).Job != job.ID && slices.ContainsFunc(r.Msg.Files, isList) {
+		return nil, refuse(connect.CodePermissionDenied, "only its runner may list what job %d's script has left", job.ID)
 	}
 	// The time decides with which segment the files are archived.
 	epoch, now := g.uplink.Jobs.Seal()

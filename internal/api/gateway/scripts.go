@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 type scriptStates struct {
 	known *lru.Cache[uint64, scriptState]
 	looks singleflight.Group
+	// left has the warnings of each job's record.Left.
+	left *lru.Cache[uint64, []string]
 }
 
 type scriptState struct {
@@ -40,11 +43,14 @@ type scriptState struct {
 	// trueAt is the last time at which the log is known to have had no more. endedAt is the job's, if the look went that far.
 	trueAt, endedAt time.Time
 	noScript        bool
+	// reachedEnd says that the log has the script's own end.
+	reachedEnd bool
 }
 
 func newScriptStates() *scriptStates {
 	known, _ := lru.New[uint64, scriptState](liveJobs) // The size is positive.
-	return &scriptStates{known: known}
+	left, _ := lru.New[uint64, []string](1 << 10)
+	return &scriptStates{known: known, left: left}
 }
 
 // mayHave reports whether a job is a script's, or its arguments have yet to be looked up.
@@ -99,6 +105,11 @@ func (g *Gateway) withNotices(ctx context.Context, job *reprisev1.Job) *reprisev
 		defer cancel()
 		var confirmed bool
 		last, confirmed = g.scriptState(ctx, job)
+		if confirmed && !last.reachedEnd && mayHaveLeft(job) {
+			var more []string
+			more, confirmed = g.warningsOfLeft(ctx, job)
+			last.warnings = slices.Concat(last.warnings, more)
+		}
 		job.Unconfirmed = !confirmed
 	}
 	job.Warnings, job.UnusedOutcomes = last.warnings, last.unusedOutcomes
@@ -161,7 +172,7 @@ func (s *scriptState) readOn(ctx context.Context, session *debugger.Session, job
 	}
 	notices, err := session.ScriptNotices(ctx, job, s.through, through)
 	if s.through = max(s.through, through); notices != nil {
-		s.warnings, s.unusedOutcomes = notices.Warnings(), notices.UnusedOutcomes
+		s.warnings, s.unusedOutcomes, s.reachedEnd = notices.Warnings(), notices.UnusedOutcomes, notices.AtEnd
 	}
 	return err
 }
@@ -174,8 +185,12 @@ func (g *Gateway) GetScript(ctx context.Context, r *connect.Request[reprisev1.Ge
 	}
 	session := g.debugger()
 	progress := func() *reprisev1.GetScriptResponse { return &reprisev1.GetScriptResponse{Progress: session.Progress()} }
+	if err := g.awaitLeft(ctx, job, func() error { return stream.Send(progress()) }); err != nil {
+		return err
+	}
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.GetScriptResponse, error) {
 		summary, err := session.Script(ctx, job)
+		g.addLeft(ctx, job, summary)
 		record.AddSources(summary, func(sha256 string, size int64) ([]byte, error) { return g.readSource(ctx, job.Id, sha256, size) })
 		return &reprisev1.GetScriptResponse{Script: summary}, err
 	})

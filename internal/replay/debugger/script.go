@@ -50,6 +50,7 @@ func (s *Session) ScriptNotices(ctx context.Context, job *reprisev1.Job, after, 
 		if end, err := lastLogged[script.End](ctx, s, job, 0, through, script.EndName); err != nil {
 			return nil, err
 		} else if end != nil {
+			end.Notices.AtEnd = true
 			return &end.Notices, nil
 		}
 	}

@@ -21,6 +21,8 @@ type Notices struct {
 	UnkeptOmitted int      `json:"unkept_omitted,omitempty"`
 	// UnusedOutcomes counts those of the job that it continues which it did not borrow.
 	UnusedOutcomes uint32 `json:"unused_outcomes,omitempty"`
+	// AtEnd says that they were read from the script's End.
+	AtEnd bool `json:"-"`
 }
 
 // Unkept is a file or a folder, and the reason.
@@ -55,7 +57,7 @@ func (n *Notices) Warnings() (warnings []string) {
 		warnings = append(warnings, each.String())
 	}
 	if n.UnkeptOmitted > 0 {
-		warnings = append(warnings, fmt.Sprintf("its runner did not keep %d more files, which the job's output names", n.UnkeptOmitted))
+		warnings = append(warnings, fmt.Sprintf("its runner did not keep %d more files", n.UnkeptOmitted))
 	}
 	return warnings
 }

@@ -49,7 +49,12 @@ A summary waits until the runner has let the job go, and until then the status i
 | Record small files unasked | They may be secrets, and a job can be shared. |
 | Times of access | Most systems update them once a day. |
 | `inotify` on the whole folder | It does not say who read, so an editor or another job would be blamed on the script. |
-| **Python's audit events, and `inotify` on files whose names the script or its arguments spell out** | It misses a computed name that only compiled code opens. Another program's read of a spelled-out file counts too. |
+| **Python's audit events, and `inotify` on files whose names the script or its arguments spell out** | Alone, it missed a computed name that only compiled code opens. Another program's read of such a file counts too. |
+| **With that, `fanotify` on folders, in each of the script's processes, and `inotify` on the files that a program is given** | Without privilege, `fanotify` says only whether the listener itself read. A thread that waited for it would make steps run again, so it is asked at the next request, open or exit. |
+| A `seccomp` filter that reports each open | It would see every program, but turns off set-user-ID bits for good, and the opens of a program that outlives the command would fail. |
+
+The folders watched are those that began with an unrecorded file, those outside with which a word of the script begins, and those that Python lists. What remains is a [limit](limits.md#who-read-a-file).
+Outside the script's folders, a file is named unless it is code, hidden, the system's, Python's, or in a package that has been imported.
 
 A file is the script's own if it has changed since the start, unless the script only added to it. Hidden folders are left out, as libraries read their settings there when the working folder is the home.
 

@@ -25,6 +25,8 @@ program the same files, clocks and messages, and demand different things of it. 
 | Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
 | A leaver who never calls again | [Running a cluster](../docs/operations.md#let-people-in) | None. What can be known is tested: `TestARefusalPausesSchedulesAndDropsProjectsUntilTheNextLogin` |
 | A checkpoint of the first three releases | [Earlier semantics](../docs/earlier-semantics.md) | None |
+| Who read a file | [Scripts](../docs/scripts.md) | `test_what_the_user_reads_beside_a_script_is_not_named` demands the limit |
+| A removed file and a missing one | [Scripts](../docs/scripts.md#resuming) | None |
 | A counter and a checkpoint, under `--in-place` | [Scripts](../docs/scripts.md#resuming) | None. Without the flag both are right: `test_a_resume_gives_what_an_unbroken_run_would` |
 
 The tests of one copy, replaced folders, a false word, an absence, a growth, spares and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
@@ -190,6 +192,17 @@ Only the provider knows that A shares nothing, and `isolated=True` says so.
 **It looks like a pause.** In two providers, `run` waits while another thread keeps the lock past the window's end. In the first, that thread computes a command that is too long. In the second it loads a calibration once, and the command fits at the next try.
 Pings, signals and threads' times are the same, so any rule gives both one verdict. Blaming the command would fail the second for good, so sessions try again.
 The proof does not cover a lock that `run`'s own thread keeps. The kernel's counts for each thread would allow a guess there, which would save two tries and change no result.
+
+## Who read a file
+
+In one run, a script starts a program that works out a file's name and reads it. In the other, the program reads nothing, and the user's editor reads that file meanwhile.
+To an unprivileged listener, `inotify` and times of access never say who read, and `fanotify` says only "not you". The first must be named, and the second must not put a private file's name into a record that may be shared.
+The proof covers watching. Tracing or filtering every call would tell, and [changes how the script runs](kept-files.md#seeing-what-is-read). It also covers a folder that nothing points to, since only root may watch a whole file system.
+
+## A removed file and a missing one
+
+A job removes a file that it never read, and is killed. Its folder is moved to a machine without the cache. In another run, the job is killed just before the removal, and the user makes a new folder without that file.
+Record and folder are the same, and a new folder may lack files, so both go on without it. Nothing is changed twice, but a script that counts its files counts one fewer.
 
 ## A counter and a checkpoint
 

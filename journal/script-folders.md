@@ -10,7 +10,7 @@ They made more bugs than they closed. Six stayed as marked tests, in which a job
 ## The rule
 
 1. The first start runs in the user's folder. Before it, the cache gets a listing of the script's and working folders, and one synced pack of their files, smallest first, up to 256 MiB.
-2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links, or copies if they were renamed, or [stand-ins](bugs/anothers-large-file-stopped-a-resume.md) if they have changed. A folder that is new to the job gets its own baseline, unless it [has the job's work](bugs/a-moved-folder-passed-for-a-new-one.md).
+2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links, or copies if they were renamed, or [stand-ins](bugs/anothers-large-file-stopped-a-resume.md) if they have changed. A folder that is new to the job gets its own baseline, of [only what the job first found](bugs/a-moved-folder-passed-for-a-new-one.md).
 3. A step's effects are the difference between listings before and after it. It is skipped only if each file is as it found it, and the new content is at hand: in the record, the cache, or the user's folder. An addition needs only a file that this start has written.
 4. When the script ends, its changes are published. Publishing only creates, extends and renames, so it can be cut off anywhere.
 
@@ -85,5 +85,5 @@ Only the first and last were built.
 - A large file that has changed stops a resume that opens it, even only to add to it. Without mounts or leases, or above 1,000 such files, the resume does not begin. Its stand-in uses no blocks, as `du` shows.
 - A file that a resume rewrites is a new one, without the old one's owner, access list or hard links outside the folder.
 - A resume cannot rename its own folder. Unless root runs it, bubblewrap shows it other users' files as nobody's, and ignores set-user-ID bits.
-- On a machine without the job's cache, a moved folder passes for a new one if only code outside steps wrote to it.
+- A new folder may [lack a file](limits.md#a-removed-file-and-a-missing-one) that the job first found. In one, a first file that differs is treated like a changed large one, and a file with a credential's name is taken as it is.
 - NFS and macOS have not been tried. Their paths were, by turning off inotify and mounts.

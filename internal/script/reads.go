@@ -13,9 +13,17 @@ import (
 )
 
 // A script among the user's own files may read one that the record lacks. That may be a secret, so it is only named.
-// reads.py sees what Python opens. What compiled code or another program reads is seen here, if the script spells out its name.
+// reads.py sees what the script's own processes read. What another program reads is seen here, if the script spells out its name or gives it that.
 
-const maxSpelledOut = 1000
+// maxWatched bounds the files that are watched here, and the folders that reads.py is to watch.
+const maxWatched = 1000
+
+// watching is what a start watches for reads.
+type watching struct {
+	*readWatcher
+	// beyond has the paths outside its folders with which the script's words begin.
+	beyond []string
+}
 
 var quotedText = regexp.MustCompile(`"[^"\n]+"|'[^'\n]+'`)
 
@@ -31,12 +39,34 @@ func (h *host) readsSetting() any {
 	return setting
 }
 
-// reads takes the names of one file. The answer says whether more are wanted.
+// reads takes the names of one file that was read, or with the path of one that a program is given. The answer says whether more are wanted.
+// Without names, it has the folders to watch.
 func (h *host) reads(asked *request) (response, error) {
 	var names []string
 	err := json.Unmarshal(asked.Body, &names)
-	wanted := err == nil && h.inputs != nil && (len(names) == 0 || slices.ContainsFunc(names, h.inputs.has) || h.notices.unrecorded(names[0]))
+	wanted := err == nil && h.inputs != nil
+	switch {
+	case !wanted:
+	case len(names) == 0:
+		return response{Answer: encode(h.foldersToWatch())}, nil
+	case slices.ContainsFunc(names, h.inputs.has):
+	case asked.Name != "":
+		h.watching.add(h.outside(asked.Name), names[0])
+	default:
+		wanted = h.notices.unrecorded(names[0])
+	}
 	return response{Answer: encode(wanted)}, err
+}
+
+func (h *host) foldersToWatch() (paths [][]byte) {
+	folders := h.watching.beyond
+	if h.workspace != nil {
+		folders = slices.Concat(folders, h.workspace.WithUnrecorded())
+	}
+	for _, folder := range folders[:min(len(folders), maxWatched)] {
+		paths = append(paths, []byte(folder))
+	}
+	return paths
 }
 
 // has reports whether the record has a file of that name.
@@ -48,23 +78,39 @@ func (in *inputs) has(name string) bool {
 
 // watchSpelledOut names such files as they are read, until the script has ended.
 func (h *host) watchSpelledOut(m *record.Manifest, at site) (end func()) {
-	if h.inputs == nil || len(h.record.Environments) > 0 {
+	if h.inputs == nil {
 		return func() {}
 	}
-	names := map[string]string{}
+	h.watching = &watching{readWatcher: newReadWatcher(func(name string) { h.notices.unrecorded(name) })}
 	for _, word := range wordsOf(m, at.folder) {
 		for _, folder := range []string{at.working, at.folder} {
 			name := filepath.Clean(strings.TrimPrefix(word, folder+"/"))
-			if !filepath.IsLocal(name) || filepath.Ext(name) == ".py" || h.inputs.has(name) || len(names) >= maxSpelledOut {
+			if !filepath.IsLocal(name) {
+				h.watching.reach(folder, name)
+				continue
+			} else if filepath.Ext(name) == ".py" || h.inputs.has(name) || len(h.record.Environments) > 0 {
 				continue
 			}
 			path := filepath.Join(folder, name)
 			if found, err := os.Stat(path); err == nil && found.Mode().IsRegular() && !h.inputs.isAlias(path) {
-				names[path] = name
+				h.watching.add(path, name)
 			}
 		}
 	}
-	return watchReads(names, func(name string) { h.notices.unrecorded(name) })
+	return h.watching.end
+}
+
+// reach notes the folder that a word names, or else the one in which it would lie, as "../data/run{n}.h5" would.
+func (w *watching) reach(folder, word string) {
+	if !filepath.IsAbs(word) {
+		word = filepath.Join(folder, word)
+	}
+	if !isFolder(word) {
+		word = filepath.Dir(word)
+	}
+	if word != "/" && isFolder(word) && !slices.Contains(w.beyond, word) {
+		w.beyond = append(w.beyond, word)
+	}
 }
 
 // isAlias reports whether a path leads to one of the record's files.

@@ -2,4 +2,10 @@
 
 package script
 
-func watchReads(map[string]string, func(name string)) (end func()) { return func() {} }
+type readWatcher struct{}
+
+func newReadWatcher(func(string)) *readWatcher { return nil }
+
+func (*readWatcher) add(_, _ string) {}
+
+func (*readWatcher) end() {}

@@ -164,9 +164,14 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 			return err == nil && job.SubmittedAt.AsTime().Equal(submitted) && client.Final(job.State)
 		})
 	})
+	recorded := map[string]bool{}
+	for _, file := range b.Manifest.Files {
+		recorded[file.Name] = true
+	}
 	return workspace.Open(store, workspace.Start{
 		Site: workspace.Site{Folder: at.folder, Working: at.working}, InPlace: in.options.InPlace, IsStale: how.isStale,
-		CanMount: process.CanBind, Note: in.options.note,
+		CanMount: process.CanBind, Note: in.options.note, First: firstOf(r),
+		IsRecorded: func(name string) bool { return recorded[name] }, MayBeSecret: hasCredentialsName,
 		Complete: func(folder string) error { return b.complete(ctx, folder, at.folder, in.options) },
 		Past: func(has func(path string) bool) workspace.Past {
 			past := workspace.Past{TakesAsIs: len(r.Marks) == 0}
@@ -182,6 +187,20 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 			return past
 		},
 	})
+}
+
+func firstOf(r *record.Record) workspace.First {
+	for _, e := range r.Environments {
+		if e.Prints != nil {
+			return workspace.First{Prints: e.Prints, Site: workspace.Site{Folder: e.Folder, Working: e.Working}, Read: r.Notices.Unrecorded}
+		}
+	}
+	return workspace.First{}
+}
+
+// hasCredentialsName goes by each part of a path with slashes.
+func hasCredentialsName(name string) bool {
+	return slices.ContainsFunc(strings.Split(name, "/"), credentials.MatchString) || strings.Contains(strings.ToLower(name), "passw")
 }
 
 // written returns what a record's steps wrote, as effects.py describes it, with this site's paths.

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from cluster import eventually
-from script_runs import finished
+from script_runs import finished, without_mounts
 from test_script_folders import HEAD, ran
 
 
@@ -214,9 +214,60 @@ def test_a_large_file_has_one_name_in_a_resume(scripts):
     scripts.to_the_end(HEAD + "add(1), stop(), subprocess.run(['gzip', '-1', 'large'], check=True)")
 
 
-@pytest.mark.known_bug(r"1\\n1\\n")
-def test_another_machine_knows_what_code_outside_steps_wrote_to_a_moved_folder(scripts, tmp_path):
-    first = scripts.run(HEAD + "add(1), stop()")
+def on_another_machine(scripts, tmp_path):
+    """Returns a copy of the folder, whose files have new times."""
     scripts._environment["XDG_CACHE_HOME"] = str(tmp_path / "another machine's")
-    scripts.resume(first.job, moved := scripts.folder.rename(tmp_path / "moved"))
-    assert (moved / "rows").read_text() == "1\n"
+    return shutil.copytree(scripts.folder, tmp_path / "moved", copy_function=shutil.copy)
+
+
+@pytest.mark.parametrize("way", ["add(1)", "os.system('echo 1 >> rows')", "P('rows').exists() and 1 / 0, add(1)"])
+@pytest.mark.parametrize("has_mounts", [True, False])
+def test_another_machine_knows_what_code_outside_steps_wrote_to_a_moved_folder(scripts, tmp_path, way, has_mounts):
+    (scripts.folder / "data").write_text("2")
+    source = f"{way}, P('last').write_text('1'), stop(), add(open('data').read()), P('last').write_text('3')"
+    first = scripts.run(HEAD + source)
+    if not has_mounts:
+        scripts._environment = without_mounts(scripts._environment, tmp_path)
+    assert scripts.resume(first.job, moved := on_another_machine(scripts, tmp_path)).state == "succeeded"
+    assert [(moved / name).read_text() for name in ("rows", "last")] == ["1\n2\n", "3"]
+
+
+def test_a_moved_working_folder_is_told_like_the_scripts_own(scripts, tmp_path):
+    (working := tmp_path / "out").mkdir()
+    script = scripts.folder / scripts.write(HEAD + "os.system('echo 1 >> rows'), stop(), add(2)")
+    first = finished(scripts.start(script, folder=working))
+    assert scripts.resume(first.job, moved := working.rename(tmp_path / "moved")).state == "succeeded"
+    assert (moved / "rows").read_text() == "1\n2\n"
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        ("add(1, 'todo')", "todo"),
+        ("P('todo').write_text(str(int(open('todo').read()) + 1))", "todo"),
+        ("[os.rename(each, 'done') for each in P().glob('todo')]", "done"),
+        ("[(add(each.read_text()), each.unlink()) for each in P().glob('todo')]", "todo"),
+    ],
+)
+def test_another_machine_names_a_first_file_that_the_job_has_changed(scripts, tmp_path, change, named):
+    (scripts.folder / "todo").write_text("0")
+    first = scripts.run(HEAD + f"{change}, stop()")
+    moved = on_another_machine(scripts, tmp_path)
+    left = {each.name: each.read_text() for each in moved.iterdir()}
+    error = scripts.resume(first.job, moved).report["error"]
+    assert f"{named} " in error and "--in-place" in error
+    assert {each.name: each.read_text() for each in moved.iterdir() if each.is_file()} == left
+    (moved / named).unlink(missing_ok=True)
+    (moved / "todo").write_text("0")
+    assert scripts.resume(first.job, moved).state == "succeeded"
+    assert {each.name: each.read_text() for each in moved.iterdir() if each.is_file()} == left
+
+
+def test_another_machine_may_have_other_notes_and_credentials(scripts, tmp_path):
+    for name in "README", ".env":
+        (scripts.folder / name).write_text("1")
+    first = scripts.run(HEAD + "stop(), print(open('.env').read())")
+    moved = on_another_machine(scripts, tmp_path)
+    for name in "README", ".env", "other":
+        (moved / name).write_text("2")
+    assert scripts.resume(first.job, moved).lines == ["2"] and (moved / "README").read_text() == "2"

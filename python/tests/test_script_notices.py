@@ -9,6 +9,10 @@ from script_runs import confirmed, finished, job_of
 import reprise
 
 
+def compiled(name):
+    return f"import ctypes; ctypes.CDLL(None).read(ctypes.CDLL(None).open(os.fsencode({name}), 0), bytes(9), 1)"
+
+
 @pytest.mark.parametrize(
     "reading",
     [
@@ -20,6 +24,9 @@ import reprise
         "import sqlite3; sqlite3.connect('file:levels.json?mode=ro', uri=True)",
         "os.system('cat levels.json')",
         "import ctypes; ctypes.CDLL(None).read(ctypes.CDLL(None).open(b'levels.json', 0), bytes(9), 1)",
+        "os.system('cat lev' + 'els.json')",
+        "import subprocess; subprocess.run('cat lev*', shell=True)",
+        compiled("'lev' + 'els.json'") + "; client.devices()",
     ],
 )
 def test_a_file_that_the_record_lacks_is_named_at_once_and_not_recorded(cluster, client, scripts, user, reading):
@@ -35,6 +42,35 @@ def test_a_file_that_the_record_lacks_is_named_at_once_and_not_recorded(cluster,
         assert finished(host).state == "succeeded"
     assert confirmed(job).warnings == (warning,) and "levels.json" in cluster.cli("status", job.id, "--as", user)
     assert [each.name for each in job.script().files] == ["main.py"]
+
+
+@pytest.mark.parametrize(
+    "reading",
+    [
+        "open(notes.parent / 'data' / 'run1').read()",
+        "os.system(f'cat {notes.parent}/data/run{1}')",
+        compiled("f'../data/run{1}'"),
+        compiled("next((notes.parent / 'data').iterdir())"),
+        "def read(n): " + compiled("f'../data/run{n}'") + "\nimport multiprocessing as m; m.Pool(1).map(read, [1])",
+    ],
+)
+def test_a_data_file_outside_the_folders_is_named_and_a_packages_is_not(client, scripts, tmp_path, reading):
+    for name in "data/run1", "src/fits/__init__.py", "src/fits/table", ".tool/settings":
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text("1")
+    source = "import sys, mimetypes, qiskit; sys.path.append('../src'); import fits; mimetypes.init()\n"
+    source += "[open(each).read() for each in ('../src/fits/table', '../.tool/settings', '/etc/passwd')]\n"
+    (warning,) = confirmed(client.job(scripts.to_the_end(source + reading)[0].job)).warnings
+    assert f'read "{tmp_path}/data/run1", which' in warning
+
+
+def test_what_the_user_reads_beside_a_script_is_not_named(client, scripts):
+    (scripts.folder / "diary").write_text("1")
+    source = "import time\n(notes / 'began').touch()\nwhile not (notes / 'go').exists(): time.sleep(0.05)"
+    command = scripts.start(scripts.write(source))
+    eventually((scripts.notes / "began").exists)
+    (scripts.notes / "go").write_text((scripts.folder / "diary").read_text())
+    assert confirmed(client.job(finished(command).job)).warnings == ()
 
 
 def test_inputs_modules_and_a_scripts_own_files_are_not_named(client, scripts):

@@ -31,6 +31,8 @@ type baseline struct {
 	Shared map[string]bool
 	// Kept has the files whose content is in the pack.
 	Kept map[string]copied
+	// Doubted has the names whose first content was never on this machine, each with what the user's folder had.
+	Doubted listing
 	// Private is the last copy that a start has run in.
 	Private string
 	// Earlier has the copies before that, with what their scripts wrote.
@@ -67,7 +69,7 @@ func loadBaseline(store string) (*baseline, error) {
 }
 
 func newBaseline(root, store string) *baseline {
-	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Publishing: map[string]bool{}, store: store}
+	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Publishing: map[string]bool{}, store: store}
 }
 
 // save returns once the listing, and so the baseline, will outlast a power cut.

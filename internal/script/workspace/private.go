@@ -178,6 +178,26 @@ func (w *Workspace) Skipped() (paths [][]byte) {
 	return paths
 }
 
+// WithUnrecorded returns the script's paths of the folders that began with a file that the record lacks, the nearest first.
+func (w *Workspace) WithUnrecorded() (folders []string) {
+	found := map[string]bool{}
+	for _, r := range w.roots {
+		for name, it := range r.now {
+			if path := filepath.Join(r.Root, name); it.isFile() && !found[filepath.Dir(path)] && !slices.ContainsFunc(w.namesOf(path), w.start.IsRecorded) {
+				found[filepath.Dir(path)] = true
+			}
+		}
+	}
+	for folder := range found {
+		if !w.isMounted {
+			folder = w.copyOf(folder)
+		}
+		folders = append(folders, folder)
+	}
+	slices.SortFunc(folders, func(a, b string) int { return cmp.Or(strings.Count(a, "/")-strings.Count(b, "/"), cmp.Compare(a, b)) })
+	return folders
+}
+
 // locate returns the root and the name of one of the script's paths.
 func (w *Workspace) locate(path string) (*root, string) {
 	for _, r := range w.roots {

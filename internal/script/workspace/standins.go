@@ -24,7 +24,10 @@ type standIn struct {
 	made version
 }
 
-func errLost(name string) error {
+func (r *root) errLost(name string) error {
+	if _, isDoubted := r.Doubted[name]; isDoubted {
+		return fmt.Errorf("%s is missing or not as the job first found it, and this machine has no copy; put that back (a large file with its first time), or remove it if the script only overwrites it", name)
+	}
 	return fmt.Errorf("%s has changed since the job began, and was too large to keep", name)
 }
 
@@ -36,7 +39,7 @@ func (w *Workspace) standInFor(r *root, lost []string) error {
 		if exists(filepath.Join(r.Private, name)) {
 			continue
 		} else if !w.isMounted || written[name] || len(r.standIns) == maxStandIns || r.addStandIn(name) != nil {
-			return errLost(name)
+			return r.errLost(name)
 		}
 	}
 	return nil
@@ -63,7 +66,7 @@ func (w *Workspace) CheckStandIns() error {
 	for _, r := range w.roots {
 		for _, it := range r.standIns {
 			if !hasLease(it.file) || versionOf(filepath.Join(r.Private, it.name)) != it.made {
-				return fmt.Errorf("the script needs a file in %s as the job found it, but %w; %s", r.Root, errLost(it.name), otherWays)
+				return fmt.Errorf("the script needs a file in %s as the job found it, but %w; %s", r.Root, r.errLost(it.name), otherWays)
 			}
 		}
 	}

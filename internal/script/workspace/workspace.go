@@ -36,7 +36,10 @@ type Start struct {
 	// IsStale says that the script's folder lacks a recorded file.
 	IsStale bool
 	// Past is asked about the paths that a folder has.
-	Past func(has func(path string) bool) Past
+	Past  func(has func(path string) bool) Past
+	First First
+	// IsRecorded and MayBeSecret are asked about a file's path from one of the folders.
+	IsRecorded, MayBeSecret func(name string) bool
 	// Complete gives a private copy of the script's folder each recorded file that it lacks.
 	Complete func(folder string) error
 	// CanMount reports whether a script can be shown one folder in place of another.
@@ -56,6 +59,8 @@ func (e *NoBaseline) Error() string {
 type Workspace struct {
 	store Store
 	start Start
+	// homes has the real paths of the site's folders, in order.
+	homes []string
 	// roots has each before those that lie in it.
 	roots     []*root
 	isMounted bool
@@ -120,9 +125,8 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 func (w *Workspace) chooseRoots() {
 	known := w.store.baselines()
 	slices.SortFunc(known, func(a, b *baseline) int { return cmp.Compare(b.Root, a.Root) })
-	paths := []string{resolved(w.start.Folder), resolved(w.start.Working)}
-	slices.Sort(paths)
-	for _, path := range paths {
+	w.homes = slices.Compact(slices.Sorted(slices.Values([]string{resolved(w.start.Folder), resolved(w.start.Working)})))
+	for _, path := range w.homes {
 		at := slices.IndexFunc(known, func(b *baseline) bool {
 			return b.Root == path || isWithin(path, b.Root) && b.Files[nameIn(b.Root, path)].Mode.IsDir()
 		})
@@ -163,7 +167,10 @@ func (w *Workspace) find(r *root) (err error) {
 		if errors.Is(err, errTooMany) {
 			r.now, err = r.listAt(r.Root)
 		}
-		return cmp.Or(err, r.admit())
+		if err != nil {
+			return err
+		}
+		return cmp.Or(r.admit(), w.review(r))
 	}
 	past := w.start.Past(func(path string) bool {
 		path = resolved(path)
@@ -183,7 +190,14 @@ func (w *Workspace) find(r *root) (err error) {
 	if isUnknown && !past.TakesAsIs {
 		_ = RemoveAll(r.store) // Without its listing it is no baseline.
 		return &NoBaseline{r.Root}
-	} else if err == nil {
+	}
+	if !past.HasRun && past.Written != nil {
+		if refused := w.keepToFirst(r, err); refused != nil {
+			_ = RemoveAll(r.store) // Likewise.
+			return refused
+		}
+	}
+	if err == nil {
 		err = r.save()
 	}
 	if r.isKept, r.isAsIs = err == nil, isUnknown; err != nil {

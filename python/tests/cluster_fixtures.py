@@ -21,8 +21,9 @@ def binary(tmp_path_factory):
     return Path(binary).resolve()
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(binary, tmp_path_factory):
+    """Files are dealt to processes by chance, so none may inherit another's bookings, settings or failed devices."""
     # Every test then also checks a cluster folder with a space and non-ASCII letters in its name.
     cluster = Cluster(binary, tmp_path_factory.mktemp("cluster") / "größe 格子")
     yield cluster

@@ -17,7 +17,7 @@ from reprise.qiskit import Sampler, get_backend
 
 CURVE = """\
 def measure(args):
-    return run(book(args["device"], 1, movable = True), args["circuit"], shots = 10).ok
+    return run(book(args["device"], 30, movable = True), args["circuit"], shots = 10).ok
 
 def main(args):
     spawn(measure, args, domain = "quantum", watch = True)

@@ -46,3 +46,16 @@ As it is, with 64 KiB, its calls fit the share and are copied: it allocates 113 
 An undone call clears the debt, since bad calls come in runs, as from an array's members. A stranger can thus slow a service, which is better than ending it.
 
 The rule goes by a job's language, since it changes a cell's saved state. A service that was running at the upgrade must be submitted again to get it.
+
+## The copies were most of a worker's garbage
+
+`corvane`'s services hold 64 KiB in each process, so every call is copied. At `--scale 0.12` on four busy cores, the copies took 8.6% of the workers' profile and nine tenths of what they allocated.
+A copy that is not put back now gives its arrays to the pool that the next one draws on, so it is written into memory that is still in the cache. Fuel and results are the same.
+
+| One run each | Before | After |
+|---|---|---|
+| The cluster allocates, MB a second | 471 | 122 |
+| The copies' share of the workers' profile | 8.6% | 4.4% |
+| The collector's | 2.1% | 0.9% |
+
+What is left is reading the array. Only a barrier on writes would save that, and end the bound of 1 MiB. It is still not built.

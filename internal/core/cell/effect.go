@@ -151,5 +151,8 @@ func (c *Cell) clearStep() {
 	if cap(effects) > keptEffects {
 		effects = nil
 	}
+	if c.step.undo != nil {
+		c.m.DropSnapshot(&c.step.undo.Snapshot)
+	}
 	c.step = step{effects: effects[:0]}
 }

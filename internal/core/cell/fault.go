@@ -31,6 +31,7 @@ func describe(err error) string {
 // supervisor, that one's parents, and then the job.
 func (c *Cell) fail(p *process, err error) {
 	undo := c.step.undo
+	c.step.undo = nil
 	c.abandon()
 	exhausted := 0 // the highest supervisor that has given up
 	for handle := p.supervisor; handle != 0; handle = c.supervisors.of(handle).parent {

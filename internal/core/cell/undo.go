@@ -24,8 +24,8 @@ const (
 
 // undo is a process as it was in the recv that gave it a call.
 type undo struct {
-	thread   vm.Thread
-	atExit   vm.Value
+	// Snapshot has the process's atExit beside its thread.
+	vm.Snapshot
 	filter   reprisev1.MessageKind
 	deadline model.Time
 	origin   int64
@@ -58,10 +58,10 @@ func (c *Cell) oweCopy() {
 }
 
 func (c *Cell) copyForUndo(p *process, origin, most int64) {
-	if thread, atExit := c.m.Snapshot(&p.thread, p.atExit, min(most, c.memoryMiB<<20/undoOf)); thread != nil {
-		deadline, _ := p.answer.AsInt()
-		c.step.undo = &undo{atExit: atExit, filter: p.filter, deadline: model.Time(deadline), origin: origin}
-		thread.MoveTo(&c.step.undo.thread)
+	deadline, _ := p.answer.AsInt()
+	u := &undo{filter: p.filter, deadline: model.Time(deadline), origin: origin}
+	if c.m.TakeSnapshot(&u.Snapshot, &p.thread, p.atExit, min(most, c.memoryMiB<<20/undoOf)) {
+		c.step.undo = u
 	}
 }
 
@@ -70,8 +70,8 @@ func (c *Cell) failOnlyCall(p *process, u *undo, err error) {
 	c.logEscalation(&reprisev1.Escalation{Process: p.pid, Reason: reasonFor(err), Error: describe(err)})
 	c.answer(u.origin, nil, reasonFor(err))
 	c.copiesPaidAt = 0 // One bad call is seldom alone.
-	u.thread.MoveTo(&p.thread)
-	p.wait, p.awaited, p.at, p.filter, p.atExit = waitMessage, 0, 0, u.filter, u.atExit
+	u.Thread.MoveTo(&p.thread)
+	p.wait, p.awaited, p.at, p.filter, p.atExit = waitMessage, 0, 0, u.filter, u.Beside
 	if u.deadline != 0 {
 		p.at = max(u.deadline, c.now)
 	}
@@ -90,11 +90,11 @@ func (s *step) walkFuel(k *codec) {
 		return
 	}
 	optional(k, &s.undo, func(u *undo) {
-		k.thread(&u.thread)
-		k.values(&u.atExit)
+		k.thread(&u.Thread)
+		k.values(&u.Beside)
 		numbers(k, &u.filter)
 		numbers(k, &u.deadline)
 		numbers(k, &u.origin)
 	})
-	k.require(s.process != nil && s.undo != nil && s.undo.thread.Status() == vm.Blocked)
+	k.require(s.process != nil && s.undo != nil && s.undo.Thread.Status() == vm.Blocked)
 }

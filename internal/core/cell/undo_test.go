@@ -196,3 +196,24 @@ func TestWhichBusyServicesOutliveAFailedCall(t *testing.T) {
 		}
 	}
 }
+
+// Each copy is made in the memory of the one before, unless that has been put back.
+func TestACallIsUndoneInAnArrayAmongCallsThatAreNot(t *testing.T) {
+	const source = `
+def main(args):
+    counts = ints(4000)
+    while True:
+        m = recv(timeout = 3, kind = "call")
+        if m == None:
+            return [counts[0], counts[1], sum(ints(4000))]
+        counts[0] += 1
+        counts[1] += len(m.value.upper())
+        reply(m.origin, 0)
+`
+	l := newLane(t)
+	l.mark(0)
+	l.decide(job1, startOf(t, source, &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
+	if got := resultAfterCalls(l, 14, `"a"`, `"bb"`, "1", `"ccc"`, "2", "3", `"dddd"`); got != "[4,10,0]" {
+		t.Errorf("it returned %s", got)
+	}
+}

@@ -233,7 +233,7 @@ func (m *Machine) cloneDict(v Value) Value {
 		entries: appendBulk(m, nil, d.entries...), index: appendBulk(m, nil, d.index...),
 		live: d.live, first: d.first,
 	}
-	if m.keepsVersions {
+	if m.snapshot != nil {
 		c.version = d.version
 	}
 	return object(v.Kind(), c)

@@ -62,8 +62,8 @@ type Machine struct {
 	paced      int64  // see Pace
 	garbage    int64  // the part of used that Weigh found dead
 	nextMark   header // above every mark in every object
-	// keepsVersions is set during a Snapshot.
-	keepsVersions bool
+	// snapshot is the one that is being made, if any.
+	snapshot *Snapshot
 	*Scratch
 }
 

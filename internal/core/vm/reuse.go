@@ -66,8 +66,12 @@ func (s *Scratch) blankArray(kind Kind, n int) Value {
 
 // freeArray takes an array to which nothing refers.
 func (m *Machine) freeArray(v Value) {
-	s, n := m.Scratch, v.arrayLen()
-	m.used = max(0, m.used-arrayBytes(n))
+	m.used = max(0, m.used-arrayBytes(v.arrayLen()))
+	m.spareArray(v)
+}
+
+func (s *Scratch) spareArray(v Value) {
+	n := v.arrayLen()
 	if n > maxSpareLength {
 		return
 	}

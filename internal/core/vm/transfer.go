@@ -109,6 +109,9 @@ func (m *Machine) shallowCopy(v Value) Value {
 	if v.isArray() {
 		c := m.newArray(kind, v.arrayLen())
 		copyBulk(c.array(), v.array())
+		if m.snapshot != nil {
+			m.snapshot.arrays = append(m.snapshot.arrays, c)
+		}
 		return c
 	}
 	m.alloc(ownBytes(v))

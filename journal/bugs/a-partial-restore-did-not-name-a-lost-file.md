@@ -17,5 +17,5 @@ We also weighed reading pins, which list a claim's files, as a second record. Bu
 **Three more ways.** A claim also went unnamed if it left while its lane's archiving stood still, or between a failed upload and the next. Now a node remembers a claim that has left until its lane's archivers ask about a later span
 (`TestAFileThatHasLeftIsNamedByItsSegment`). And a restored cluster archives segments again without having their files, so a restore also reads the parent's receipts of those (`TestAFileThatOnlyAParentsReceiptNamesIsMissed`).
 
-**Limit.** A node forgets those claims when it stops, and remembers 65,536 at most. So one still goes unnamed if every holder also restarts before the receipt is written (`TestAFileThatHasLeftIsNamedAfterEveryHolderHasRestarted`, marked).
-Keeping them on disk would take a new kind of file, on disks that let the claim go for want of room. The file is in the archive all the same. Only a later loss of its claim goes unlisted.
+**And a restart.** That memory was lost when every holder stopped before the receipt was written, and had room for 65,536 claims. Now a claim's file is renamed in its folder instead of being deleted, with its lane and times in the name.
+That is atomic, takes no room on a full disk, and needs no bound. An earlier release deletes such a name at its start, as it does any with a suffix (`TestAFileThatHasLeftIsNamedAfterEveryHolderHasRestarted`).

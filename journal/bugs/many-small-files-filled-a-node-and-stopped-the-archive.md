@@ -10,4 +10,15 @@
 
 **Test.** `internal/history/files/count_test.go`.
 
-**Cost and limits.** Without an archive, a researcher is refused past about 230,000 small files for each GiB of a journal node's memory. The pace is fixed, so an archive that takes fewer files a second, as a distant bucket may, can still fall behind. `TestADistantArchiveKeepsUpWithOneResearchersSmallFiles` is marked.
+**Cost and limits.** Without an archive, a researcher is refused past about 230,000 small files for each GiB of a journal node's memory.
+
+**A distant archive still fell behind,** since it took one file after another, and that pace was fixed. Files now go side by side, 64 to a bucket and 10 to a folder, with owners in turn.
+A holder also sees from an archiver's questions how late the segments are. Beyond 10 s, each file counts twenty times against the pace of whoever had 200 in the last of them. An archive that stands still slows nobody.
+
+| In simulated time | Result |
+|---|---|
+| 201 files, each with its own claim, at a round trip of 20 ms | 2.1 s, at 26 requests a file |
+| Two researchers add 100 files a second, at a round trip of 100 ms | The archive falls 105 s behind, and then gains. A third researcher never waits. |
+
+Packing would save most of those requests, but needs a new format in sweeps, restores and inheritance, and was not built. A first burst of 12,000 files still delays its lane's segment for as long as it takes.
+The tests are `TestADistantArchiveKeepsUpWithOneResearchersSmallFiles` and `TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt`.

@@ -71,6 +71,9 @@ func (a *Archive) TakesFiles(ctx context.Context) error {
 	return err
 }
 
+// FilesAtOnce is how many small files are worth archiving side by side.
+func (a *Archive) FilesAtOnce() int { return store.TinyAtOnce(a.store) }
+
 // ReadPiece fills data with a sound piece of a file, from this lineage or an ancestor.
 func (a *Archive) ReadPiece(ctx context.Context, file string, name, data []byte, sound func([]byte) bool) error {
 	return a.inherit(func(from *Archive) error {

@@ -38,38 +38,47 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 		asking.Go(func() { lists[i], _ = ask(ctx, s, model.NodeID(node.Id), questionPatience, "Span", s.span, span) })
 	}
 	asking.Wait()
-	done, answers := map[string]bool{}, 0
+	named, answers := map[string]bool{}, 0
+	var uploads []upload
 	for i, list := range lists {
 		if list != nil && slices.Contains(holders, nodes[i].Id) {
 			answers++
 		}
 		for _, c := range list.GetClaims() {
-			for _, file := range c.Files {
-				key := keyOf(c, file)
-				if !done[key] && !s.config.Archive.HasClaim(ctx, key) {
-					// A lost file is reported, and must not make the log grow for ever.
-					if err := s.archiveFile(ctx, c, file); err != nil && connect.CodeOf(err) != connect.CodeDataLoss {
-						return nil, err
-					}
+			for _, u := range uploadsOf(c) {
+				if !named[u.key()] {
+					named[u.key()], uploads = true, append(uploads, u)
 				}
-				done[key] = true
 			}
 		}
+	}
+	err := s.sideBySide(ctx, uploads, func(ctx context.Context, u upload) error {
+		if s.config.Archive.HasClaim(ctx, u.key()) {
+			return nil
+		}
+		// A lost file is reported, and must not make the log grow for ever.
+		if err := s.archiveFile(ctx, u); connect.CodeOf(err) != connect.CodeDataLoss {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	// Half of an even number are enough, as each majority has one of them.
 	if 2*answers < len(holders) {
 		return nil, fmt.Errorf("only %d of lane %d's %d replicas %w", answers, segment.Lane, len(holders), archive.ErrFewHolders)
 	}
-	return slices.Sorted(maps.Keys(done)), nil
+	return slices.Sorted(maps.Keys(named)), nil
 }
 
 // archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged. It passes over one that has expired.
-func (s *Store) archiveFile(ctx context.Context, c *historypb.FileClaim, file *reprisev1.FileLayout) error {
-	ctx, kept := store.Steady(ctx), s.config.Archive
+func (s *Store) archiveFile(ctx context.Context, u upload) error {
+	ctx, kept, c, file := store.Steady(ctx), s.config.Archive, u.claim, u.file
 	if err := kept.TakesFiles(ctx); err != nil {
 		return err
 	}
-	generation, err := s.generationFor(ctx, c, file)
+	generation, err := s.generationFor(ctx, u)
 	if err != nil {
 		return err
 	}
@@ -181,18 +190,18 @@ func (s *Store) releaseClaim(ctx context.Context, c *claim, keep time.Duration) 
 	// The first look only saves reading the files twice.
 	wait, _ := s.wait(ctx, c.FileClaim, keep)
 	if waited := !c.keptUntil.IsZero(); wait == 0 || waited {
-		for _, file := range c.Files {
-			if err := s.archiveFile(ctx, c.FileClaim, file); err != nil {
-				return err
-			}
+		err := s.sideBySide(ctx, uploadsOf(c.FileClaim), s.archiveFile)
+		if err != nil {
+			return err
 		}
-		var err error
 		if wait, err = s.wait(ctx, c.FileClaim, keep); err != nil {
 			return err
 		} else if wait == 0 || waited {
-			s.departed.add(c)
 			s.shelf.changing.Lock()
 			defer s.shelf.changing.Unlock()
+			if err := s.shelf.departed.add(c); err != nil {
+				return err
+			}
 			return s.shelf.drop(c, true)
 		}
 	}

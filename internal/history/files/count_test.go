@@ -1,10 +1,15 @@
 package files
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
@@ -78,26 +84,77 @@ func TestFourResearchersWhoTakeAllTheyCanLeaveRoomForAFifth(t *testing.T) {
 	keepBesideGreedy(t, 4)
 }
 
-// A lane's archive waits for each file in turn, so it falls behind unless it takes them as fast as one researcher may add them.
-func TestADistantArchiveKeepsUpWithOneResearchersSmallFiles(t *testing.T) {
-	knownbug.Fails(t, "hold up the lane's archive")
-	const roundTrip = 5 * time.Millisecond
-	objects, release := store.NewMemory()
-	defer release()
-	kept, err := archive.Open(objects.Location())
-	c := newCluster(t, Config{Archive: kept})
-	c.must(err)
-	c.place(1)
-	c.must(c.keepEmpty(alice, 0, filesPerSecond))
-	var waited time.Duration
-	objects.SetFault(func(string, bool) (bool, error) {
-		waited += roundTrip
-		return false, nil
+// besideDistantArchive runs a test in simulated time, on a cluster of one node.
+func besideDistantArchive(t *testing.T, roundTrip time.Duration, test func(*cluster, *store.Memory)) {
+	synctest.Test(t, func(t *testing.T) {
+		objects, release := store.NewMemory()
+		defer release()
+		objects.SetRoundTrip(roundTrip)
+		kept, err := archive.Open(objects.Location())
+		c, n := &cluster{T: t}, &node{disk: disk.NewMem(1)}
+		c.must(err)
+		n.disk.SetCapacity(1 << 40)
+		n.config = Config{Self: 1, Disk: n.disk, Topology: c.topology.Load, Archive: kept, Log: slog.New(slog.DiscardHandler)}
+		n.start()
+		c.nodes = []*node{n}
+		c.place(1)
+		test(c, objects)
 	})
-	c.must(c.nodes[0].secure(t.Context(), &historypb.Summary{Lane: 1, End: &historypb.Position{Time: time.Now().UnixNano()}}))
-	if waited > time.Second {
-		t.Errorf("the files of one second hold up the lane's archive for %v", waited)
-	}
+}
+
+func segmentOf(start, end time.Time) *historypb.Summary {
+	return &historypb.Summary{Lane: 1, Start: &historypb.Position{Time: start.UnixNano()}, End: &historypb.Position{Time: end.UnixNano()}}
+}
+
+// A lane's archive falls behind unless it takes files as fast as one researcher may add them.
+func TestADistantArchiveKeepsUpWithOneResearchersSmallFiles(t *testing.T) {
+	besideDistantArchive(t, 5*time.Millisecond, func(c *cluster, objects *store.Memory) {
+		for i := range filesPerSecond {
+			c.must(c.nodes[0].save(alice, fmt.Append(nil, i)))
+		}
+		c.must(c.nodes[0].save(bob, small))
+		began, bobs := time.Now(), time.Duration(0)
+		objects.SetFault(func(key string, _ bool) (bool, error) {
+			if strings.Contains(key, "job-2-") {
+				bobs = time.Since(began)
+			}
+			return false, nil
+		})
+		c.wantNamed(c.T, segmentOf(began, began), filesPerSecond+1)
+		if took := time.Since(began); took > time.Second || bobs > took/2 {
+			c.Errorf("the files of one second hold up the lane's archive for %v, and another's file for %v", took, bobs)
+		}
+	})
+}
+
+func TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt(t *testing.T) {
+	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
+		ctx, stop := context.WithCancel(c.Context())
+		var floods sync.WaitGroup
+		defer floods.Wait()
+		defer stop()
+		for _, job := range []Job{alice, {ID: 3, Owner: "carol"}} {
+			floods.Go(func() {
+				for round := 0; ctx.Err() == nil; round++ {
+					_ = c.keepEmpty(job, round, filesPerSecond/4)
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		var lag, worst time.Duration
+		for began, end := time.Now(), time.Now(); end.Sub(began) < 6*time.Minute; end = end.Add(5 * time.Second) {
+			time.Sleep(time.Until(end))
+			c.must(c.nodes[0].secure(ctx, segmentOf(end.Add(-5*time.Second), end)))
+			lag, worst = time.Since(end), max(worst, lag)
+			asked := time.Now()
+			if c.must(c.keepEmpty(bob, int(end.Unix()), 20)); time.Since(asked) > 0 {
+				c.Errorf("a light researcher waited for %v", time.Since(asked))
+			}
+		}
+		if worst > 2*time.Minute || lag >= worst {
+			c.Errorf("the archive is %v behind, and was at most %v", lag, worst)
+		}
+	})
 }
 
 func TestWithAnArchiveTooManyFilesWaitAndLeaveEarly(t *testing.T) {

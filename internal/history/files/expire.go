@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"path"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
@@ -39,20 +40,23 @@ func (s *Store) dropExpired() (err error) {
 
 // pin says in which generation the archive keeps a claim's pieces.
 type pin struct {
-	claim      *historypb.FileClaim
+	turn       *semaphore.Weighted
+	made       bool
 	generation uint64
 }
 
 // generationFor returns one in which no sweep deletes the pieces of a file while its job is kept.
-func (s *Store) generationFor(ctx context.Context, c *historypb.FileClaim, file *reprisev1.FileLayout) (uint64, error) {
-	if archived, err := s.config.Archive.OwnClaim(ctx, keyOf(c, file)); !errors.Is(err, archive.ErrMissing) {
+func (s *Store) generationFor(ctx context.Context, u upload) (_ uint64, err error) {
+	if archived, err := s.config.Archive.OwnClaim(ctx, u.key()); !errors.Is(err, archive.ErrMissing) {
 		return archived.GetGeneration(), err
-	} else if last := s.pinned.Load(); last != nil && last.claim == c {
-		return last.generation, nil
 	}
-	generation, err := s.config.Archive.PinPieces(ctx, fmt.Sprintf("%s/%x", path.Dir(keyOf(c, file)), idOf(c)), c)
-	if err == nil {
-		s.pinned.Store(&pin{c, generation})
+	if err := u.pin.turn.Acquire(ctx, 1); err != nil {
+		return 0, err
 	}
-	return generation, err
+	defer u.pin.turn.Release(1)
+	if !u.pin.made {
+		u.pin.generation, err = s.config.Archive.PinPieces(ctx, fmt.Sprintf("%s/%x", path.Dir(u.key()), idOf(u.claim)), u.claim)
+		u.pin.made = err == nil
+	}
+	return u.pin.generation, err
 }

@@ -76,6 +76,8 @@ type shelf struct {
 	// quota bounds what each researcher sends here.
 	quota int64
 
+	departed departures
+
 	// changing is held, before mu, by whoever moves or removes files.
 	changing sync.Mutex
 
@@ -103,6 +105,7 @@ func openShelf(files disk.FS, quota int64) (*shelf, error) {
 		fs: files, quota: quota, run: mathrand.Uint64(), claims: map[hash]*claim{}, layouts: map[string]*reprisev1.FileLayout{},
 		listings: map[string]int{}, uses: map[piece]int{}, ownUses: map[owned]int{},
 		absent: map[piece]bool{}, loose: map[owned]time.Time{}, bytes: map[owner]int64{}, memory: map[owner]int64{},
+		departed: departures{fs: files, from: map[uint32]int64{}},
 	}
 	var failures []error
 	list := func(folder string) map[string]bool {
@@ -140,12 +143,13 @@ func openShelf(files disk.FS, quota int64) (*shelf, error) {
 }
 
 func (s *shelf) load(name string) error {
-	if path.Ext(name) != "" {
+	if s.departed.load(name) {
+		return nil
+	} else if path.Ext(name) != "" {
 		return s.fs.Remove(name)
 	}
-	stored := new(historypb.FileClaim)
-	data, err := disk.ReadChecked(s.fs, name)
-	if err = cmp.Or(err, proto.Unmarshal(data, stored), checkLayouts(stored.Files)); err == nil {
+	stored, err := readClaim(s.fs, name)
+	if err == nil {
 		s.add(&claim{FileClaim: stored, id: idOf(stored)})
 	}
 	return err
@@ -153,9 +157,7 @@ func (s *shelf) load(name string) error {
 
 func (s *shelf) remove(names []string) (err error) {
 	for _, name := range names {
-		if failure := s.fs.Remove(name); !errors.Is(failure, fs.ErrNotExist) {
-			err = cmp.Or(err, failure)
-		}
+		err = cmp.Or(err, unlessGone(s.fs.Remove(name)))
 	}
 	return err
 }

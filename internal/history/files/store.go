@@ -64,9 +64,7 @@ type Store struct {
 	horizon        atomic.Pointer[historypb.Horizon]
 	// lastSpan is the latest that an archiver has asked about.
 	lastSpan atomic.Pointer[askedSpan]
-	departed departures
-	// pinned is the claim that was last pinned, since its files are archived one by one.
-	pinned atomic.Pointer[pin]
+	backlog  backlog
 }
 
 // Open reads what the node has. Run must follow.
@@ -79,7 +77,7 @@ func Open(config Config) *Store {
 	}
 	writes := cmp.Or(config.WritesPerSecond, defaultWritesPerSecond)
 	s := &Store{config: config, opened: time.Now(), shelf: own, reads: newPace(max(leastReadsPerSecond, 4*writes)), writes: newPace(writes), adopting: make(chan struct{}, 1)}
-	s.departed.from = map[uint32]int64{}
+	s.backlog.lanes = map[uint32]headway{}
 	s.spread = spreader{store: s, peers: map[model.NodeID]*peerState{}}
 	return s
 }

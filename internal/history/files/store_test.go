@@ -22,7 +22,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
-	"github.com/reprise-grid/reprise/test/knownbug"
 	"github.com/reprise-grid/reprise/test/tier"
 )
 
@@ -226,6 +225,8 @@ func TestTheArchiveHasASegmentsFilesAndIsMendedBeforeNodesLetThemGo(t *testing.T
 	objects.SetObjects(damaged)
 	for _, n := range c.nodes {
 		c.must(n.release(t.Context()))
+		_, err := n.span(t.Context(), &historypb.ClaimSpan{Lane: 1, From: time.Now().UnixNano(), Through: time.Now().UnixNano()})
+		c.must(err)
 		if c.settle(); n.disk.Used() > 0 {
 			t.Errorf("node %d still has %v", n.config.Self, n.disk.Names())
 		}
@@ -321,12 +322,21 @@ func TestAFileThatHasLeftIsNamedByItsSegment(t *testing.T) {
 }
 
 func TestAFileThatHasLeftIsNamedAfterEveryHolderHasRestarted(t *testing.T) {
-	knownbug.Fails(t, "would name 0 files")
-	c, segment := leaveUnnamed(t, func(*cluster, *historypb.Summary) {})
+	c, segment := leaveUnnamed(t, func(c *cluster, _ *historypb.Summary) { c.settle() })
 	for _, n := range c.nodes {
+		n.disk.CrashLosingAll()
 		n.start()
 	}
+	c.nodes[0].disk.FlipBit(claimsFolder)
+	c.nodes[1].disk.FlipBit(claimsFolder)
 	c.wantNamed(t, segment, 1)
+	later := &historypb.Position{Time: time.Now().Add(2 * claimLag).UnixNano()}
+	c.wantNamed(t, &historypb.Summary{Lane: 1, Start: later, End: later}, 0)
+	for _, n := range c.nodes {
+		if left, _ := n.disk.List(claimsFolder); len(left) > 0 {
+			t.Errorf("node %d keeps %q after the receipt", n.config.Self, left)
+		}
+	}
 }
 
 func TestASweptFileIsNotArchivedAgainByANodeThatHasYetToHearOfTheRecord(t *testing.T) {

@@ -160,7 +160,7 @@ func (s *Store) keepHere(ctx context.Context, c *historypb.FileClaim) (*reprisev
 	if known, _ := s.shelf.lookUp(idOf(c)); !known {
 		if err := s.admit(c.Owner, bytes, memoryOf(c)+int64(len(lacking))*pieceMemory); err != nil {
 			return nil, err
-		} else if len(lacking) == 0 && s.config.Archive != nil && line.files.WaitN(ctx, len(c.Files)) != nil {
+		} else if len(lacking) == 0 && s.config.Archive != nil && line.files.WaitN(ctx, s.backlog.cost(c)) != nil {
 			return nil, tooFast(c.Owner)
 		}
 	}

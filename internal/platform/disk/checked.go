@@ -2,6 +2,7 @@ package disk
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,9 @@ import (
 )
 
 const checksumBytes = 8
+
+// ErrChecksum marks a file that could be read, and is damaged.
+var ErrChecksum = errors.New("fails its checksum")
 
 // WriteChecked is WriteFile with a checksum at the end.
 func WriteChecked(fs FS, name string, data []byte) error {
@@ -23,7 +27,7 @@ func ReadChecked(fs FS, name string) ([]byte, error) {
 	}
 	n := len(file) - checksumBytes
 	if n < 0 || binary.LittleEndian.Uint64(file[n:]) != xxhash.Sum64(file[:n]) {
-		return nil, fmt.Errorf("%s fails its checksum", name)
+		return nil, fmt.Errorf("%s %w", name, ErrChecksum)
 	}
 	return file[:n], nil
 }

@@ -21,7 +21,8 @@ var (
 
 // Memory is a store that fails on demand.
 type Memory struct {
-	location string
+	location  string
+	roundTrip atomic.Int64
 
 	mu      sync.Mutex
 	objects map[string][]byte
@@ -46,6 +47,9 @@ func (m *Memory) SetFault(fault Fault) {
 	defer m.mu.Unlock()
 	m.fault = fault
 }
+
+// SetRoundTrip has each call take a time, as a distant bucket's does.
+func (m *Memory) SetRoundTrip(d time.Duration) { m.roundTrip.Store(int64(d)) }
 
 // KeepDates has the store read the clock at each write. Otherwise all its objects are old.
 func (m *Memory) KeepDates() {
@@ -76,6 +80,7 @@ func (m *Memory) SetObjects(objects map[string][]byte) {
 }
 
 func (m *Memory) call(key string, writes bool, act func()) error {
+	time.Sleep(time.Duration(m.roundTrip.Load()))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var (

@@ -7,12 +7,26 @@ import (
 	"net/http"
 	"time"
 
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
 )
 
 // answerWithin is how long S3 may take to begin an answer. The rest of a large object may take much longer.
 const answerWithin = 5 * time.Second
+
+// connections is how many are kept open to a bucket.
+const connections = 64
+
+// TinyAtOnce is how many requests are worth making at once that are all round trip, and hold no large buffer.
+func TinyAtOnce(s Store) int {
+	if m, inMemory := s.(*Memory); inMemory && m.roundTrip.Load() > 0 {
+		return connections
+	} else if _, isBucket := s.(*bucket); isBucket {
+		return connections
+	}
+	return s.Width()
+}
 
 // silence is the error of a request that got no answer, as when its packets are dropped.
 type silence struct{}
@@ -23,6 +37,9 @@ func (silence) Error() string { return "no answer within " + answerWithin.String
 func (silence) RetryableError() bool { return false }
 
 func tune(o *s3.Options) {
+	if built, ok := o.HTTPClient.(*awshttp.BuildableClient); ok {
+		o.HTTPClient = built.WithTransportOptions(func(t *http.Transport) { t.MaxIdleConnsPerHost = connections })
+	}
 	o.HTTPClient = promptClient{o.HTTPClient}
 	// The SDK would log every read that comes without a checksum of the store's. All that is read has one of the archive's.
 	o.DisableLogOutputChecksumValidationSkipped = true

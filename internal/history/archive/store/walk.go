@@ -15,7 +15,7 @@ import (
 	"gocloud.dev/blob"
 )
 
-// readsAtOnce is how many connections the SDK keeps open.
+// readsAtOnce bounds the buffers of those who read ahead.
 const readsAtOnce = 10
 
 // Visit takes a name. Its size may cost a call of its own, and is 0 if the object has gone.

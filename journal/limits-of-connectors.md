@@ -21,9 +21,9 @@ The proof does not cover a circuit that was never copied, which still has the su
 
 ## An agent that lies about its links
 
-An agent that is cut off from a leader, and one that ignores it, send the same messages. So the lead moves for both or for neither. After two moves, each agent's word rests for 8 s, and twice as long after each further one, up to two minutes.
+An agent that is cut off from a leader, and one that ignores it, send the same messages. So the lead moves for both or for neither.
 
-**This is no limit.** The first must be served, but a follower could pass its messages on, and then the lead would move for neither. That is not built.
+**This is no limit.** It [moves for neither](bugs/an-agent-could-move-a-lead.md), and a follower serves both.
 
 ## Posting to a rationed job
 

@@ -41,4 +41,4 @@ One reply in another run waited for the cut to heal, as both copies had sent it 
 
 ## What remains
 
-Workers and agents of the first release name nothing, so they move no lead. An agent can cause handovers by lying, each of which costs the lane milliseconds, or under heavy load up to 4 s. [That is bounded](limits-of-connectors.md).
+Workers and agents of the first release name nothing, so they move no lead. An agent could cause handovers by lying, so the second option has since been built [for agents](bugs/an-agent-could-move-a-lead.md), whose word no longer counts.

@@ -9,6 +9,7 @@ package meshpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	anypb "google.golang.org/protobuf/types/known/anypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -244,6 +245,75 @@ func (x *Heeded) GetBacked() bool {
 	return false
 }
 
+// Between a lane's leader and the follower that stands in for it: a message to or from an agent that cannot reach the leader.
+type Forwarded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         uint32                 `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	Port          uint32                 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	FromAgent     bool                   `protobuf:"varint,3,opt,name=from_agent,json=fromAgent,proto3" json:"from_agent,omitempty"`
+	Body          *anypb.Any             `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forwarded) Reset() {
+	*x = Forwarded{}
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forwarded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forwarded) ProtoMessage() {}
+
+func (x *Forwarded) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
+func (*Forwarded) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Forwarded) GetAgent() uint32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *Forwarded) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Forwarded) GetFromAgent() bool {
+	if x != nil {
+		return x.FromAgent
+	}
+	return false
+}
+
+func (x *Forwarded) GetBody() *anypb.Any {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
 type SlowWorkers_Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -256,7 +326,7 @@ type SlowWorkers_Worker struct {
 
 func (x *SlowWorkers_Worker) Reset() {
 	*x = SlowWorkers_Worker{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +338,7 @@ func (x *SlowWorkers_Worker) String() string {
 func (*SlowWorkers_Worker) ProtoMessage() {}
 
 func (x *SlowWorkers_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +379,7 @@ var File_reprise_mesh_v1_health_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x1creprise/mesh/v1/health.proto\x12\x0freprise.mesh.v1\"5\n" +
+	"\x1creprise/mesh/v1/health.proto\x12\x0freprise.mesh.v1\x1a\x19google/protobuf/any.proto\"5\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"J\n" +
@@ -326,7 +396,13 @@ const file_reprise_mesh_v1_health_proto_rawDesc = "" +
 	"\x06Heeded\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06backed\x18\x03 \x01(\bR\x06backedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x06backed\x18\x03 \x01(\bR\x06backed\"~\n" +
+	"\tForwarded\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\rR\x05agent\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1d\n" +
+	"\n" +
+	"from_agent\x18\x03 \x01(\bR\tfromAgent\x12(\n" +
+	"\x04body\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\x04bodyB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_health_proto_rawDescOnce sync.Once
@@ -340,21 +416,24 @@ func file_reprise_mesh_v1_health_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_health_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_reprise_mesh_v1_health_proto_goTypes = []any{
 	(*Trouble)(nil),            // 0: reprise.mesh.v1.Trouble
 	(*Crew)(nil),               // 1: reprise.mesh.v1.Crew
 	(*SlowWorkers)(nil),        // 2: reprise.mesh.v1.SlowWorkers
 	(*Heeded)(nil),             // 3: reprise.mesh.v1.Heeded
-	(*SlowWorkers_Worker)(nil), // 4: reprise.mesh.v1.SlowWorkers.Worker
+	(*Forwarded)(nil),          // 4: reprise.mesh.v1.Forwarded
+	(*SlowWorkers_Worker)(nil), // 5: reprise.mesh.v1.SlowWorkers.Worker
+	(*anypb.Any)(nil),          // 6: google.protobuf.Any
 }
 var file_reprise_mesh_v1_health_proto_depIdxs = []int32{
-	4, // 0: reprise.mesh.v1.SlowWorkers.workers:type_name -> reprise.mesh.v1.SlowWorkers.Worker
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: reprise.mesh.v1.SlowWorkers.workers:type_name -> reprise.mesh.v1.SlowWorkers.Worker
+	6, // 1: reprise.mesh.v1.Forwarded.body:type_name -> google.protobuf.Any
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_health_proto_init() }
@@ -368,7 +447,7 @@ func file_reprise_mesh_v1_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_health_proto_rawDesc), len(file_reprise_mesh_v1_health_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

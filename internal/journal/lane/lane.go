@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/hop"
 	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
 	"github.com/reprise-grid/reprise/internal/journal/lane/control"
 	"github.com/reprise-grid/reprise/internal/journal/lane/crew"
@@ -70,7 +71,7 @@ type Config struct {
 type Lane struct {
 	// config's topology is only the first. The log has the latest.
 	config  Config
-	env     actor.Env
+	env     *hop.Env
 	log     *logbook.Log
 	feeder  *feed.Feeder
 	links   *reach.Links
@@ -113,7 +114,7 @@ const (
 
 // New starts a replica from what the node's disk holds.
 func New(env actor.Env, cfg Config) *Lane {
-	l := &Lane{config: cfg, env: env, askers: askers{}, unvouched: true}
+	l := &Lane{config: cfg, env: &hop.Env{Env: env}, askers: askers{}, unvouched: true}
 	l.log = &logbook.Log{Env: env, Lane: cfg.ID, Store: cfg.Log}
 	if l.links = reach.New(l.log); cfg.ID == model.ControlLane {
 		l.standby = control.NewStandby(l.log, cfg.ClockID)
@@ -170,7 +171,7 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 		l.syncRole()
 		return
 	}
-	if from.Node == l.env.Self().Node && l.receiveLocal(from, msg) {
+	if from.Node == l.env.Self().Node && l.receiveLocal(from, msg) || l.standIn(from, msg) {
 		return
 	}
 	if l.standby != nil && l.standby.Receive(from, msg) {
@@ -180,8 +181,10 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 		return
 	}
 	if m, asks := msg.(*meshpb.WhoLeads); asks {
-		l.links.Note(from.Node, m.Unreached)
-	} else if l.leader != nil {
+		l.answerWhoLeads(from, m)
+		return
+	}
+	if l.leader != nil {
 		l.receiveAsLeader(from, msg)
 		return
 	}
@@ -189,7 +192,7 @@ func (l *Lane) Receive(from actor.Addr, msg any) {
 	case *meshpb.Offer:
 		l.askers.add(from)
 		l.env.Send(from, l.notLeader(m.Id))
-	case *meshpb.WhoLeads, *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
+	case *meshpb.Hello, *meshpb.Enlist, *meshpb.GetLaneStatus,
 		*meshpb.TakeCheckpoint, *meshpb.GetSealed, *meshpb.GetTime, *meshpb.SetTopology:
 		l.askers.add(from)
 		l.env.Send(from, &meshpb.Leader{Node: uint32(l.log.Leader), Term: l.log.Raft.Term()})
@@ -256,6 +259,15 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 		l.feeder.Subscribe(from, m)
 	case *meshpb.Bypass:
 		l.takeBypass(from, m)
+	case *meshpb.Forwarded:
+		if agent, msg := l.env.Take(from, m); msg != nil && l.leader != nil {
+			l.Receive(agent, msg)
+		}
+	case *meshpb.Stranded:
+		if from.Node.Role() == model.Journal {
+			l.links.Receive(m)
+			l.findWay(model.NodeID(m.Node))
+		}
 	case *meshpb.FindCheckpoint:
 		l.findCheckpoint(from, m)
 	case *journalpb.Topology:

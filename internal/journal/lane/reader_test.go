@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/journal/hop"
 	"github.com/reprise-grid/reprise/internal/journal/lane/feed"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
@@ -27,7 +28,7 @@ func TestALedgerAheadOfTheLogIsNotKeptForTheNextStart(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &Lane{config: Config{Disk: fs}, log: &logbook.Log{Lane: 1, Store: log}, env: actortest.NewEnv(actor.Addr{})}
+	l := &Lane{config: Config{Disk: fs}, log: &logbook.Log{Lane: 1, Store: log}, env: &hop.Env{Env: actortest.NewEnv(actor.Addr{})}}
 	if index := l.loadLedger().Index; index != 0 {
 		t.Fatalf("an empty log starts from entry %d", index)
 	}
@@ -40,7 +41,7 @@ func TestOnlyTheNewestLedgerWaitsToBeSaved(t *testing.T) {
 	const checkpoints = 50
 	fs, env := disk.NewMem(1), actortest.NewEnv(actor.Addr{})
 	log := &logbook.Log{Lane: 1, Env: env, Ledger: ledger.New(1)}
-	l := &Lane{log: log, env: env, feeder: feed.New(log), told: log.Ledger.Checkpoints[:]}
+	l := &Lane{log: log, env: &hop.Env{Env: env}, feeder: feed.New(log), told: log.Ledger.Checkpoints[:]}
 	for index := uint64(1); index <= checkpoints; index++ {
 		marker := model.Seal{Epoch: model.Epoch(index), Lanes: 1, Semantics: model.Semantics, Checkpoint: true}.Input(model.KindMarker)
 		l.Apply(index, marker.Append(nil))
@@ -63,7 +64,7 @@ func TestALedgerWithAnyFlippedBitIsPassedOver(t *testing.T) {
 		t.Fatal(err)
 	}
 	load := func(fs disk.FS) *ledger.Ledger {
-		return (&Lane{config: Config{Disk: fs}, log: &logbook.Log{Lane: 1, Store: log}, env: actortest.NewEnv(actor.Addr{})}).loadLedger()
+		return (&Lane{config: Config{Disk: fs}, log: &logbook.Log{Lane: 1, Store: log}, env: &hop.Env{Env: actortest.NewEnv(actor.Addr{})}}).loadLedger()
 	}
 	if load(fs).Inputs != 7 {
 		t.Fatal("a sound ledger is not used")

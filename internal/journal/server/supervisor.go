@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/hop"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
@@ -29,7 +30,7 @@ const (
 // supervisor is the actor at a journal node's PortMain. It follows the topology and relays outputs.
 type supervisor struct {
 	*Node
-	env   actor.Env
+	env   *hop.Env
 	relay *replies.Relay
 	// stranded matches the commands of lanes that are silent.
 	stranded gate.Commands
@@ -45,7 +46,8 @@ type tick struct{}
 
 // Start is the start function of the node's actor at PortMain.
 func (n *Node) Start(env actor.Env) actor.Actor {
-	s := &supervisor{Node: n, env: env, relay: replies.NewRelay(env), departures: map[model.LaneID]departure{}, callers: new(witness.Callers)}
+	hops := &hop.Env{Env: env}
+	s := &supervisor{Node: n, env: hops, relay: replies.NewRelay(hops), departures: map[model.LaneID]departure{}, callers: new(witness.Callers)}
 	n.run.Store(env.Rand().Uint64() ^ uint64(env.Now()) | 1)
 	wal.Start(env, n.log)
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
@@ -61,6 +63,13 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case replies.Passed, *meshpb.Listen, *meshpb.RepliesTaken:
 		s.relay.Receive(from, m)
+		s.env.PassToAll(from, m)
+	case hop.Way:
+		s.env.Set(m)
+	case *meshpb.Forwarded:
+		if agent, msg := s.env.Take(from, m); msg != nil {
+			s.relay.Receive(agent, msg)
+		}
 	case *meshpb.Vouch:
 		if from.Node.Role() == model.Worker {
 			replies.SendCommands(s.env, s.stranded.Take(from.Node, m.Commands))

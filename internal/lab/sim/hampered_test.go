@@ -152,7 +152,7 @@ func TestWorkersThatKeepTheirSeatsAreNoticed(t *testing.T) {
 
 func TestOneNodesWordCannotKeepTheLeadMoving(t *testing.T) {
 	t.Parallel()
-	for _, role := range []model.Role{model.Agent, model.Worker} {
+	for role, most := range map[model.Role]int{model.Agent: 1, model.Worker: 10} {
 		t.Run(role.String(), func(t *testing.T) {
 			t.Parallel()
 			w := calmWorld(1, anyWorld)
@@ -182,7 +182,7 @@ func TestOneNodesWordCannotKeepTheLeadMoving(t *testing.T) {
 			}
 			complain()
 			w.net.After(time.Second, w.workers[0].Kill)
-			if lag := w.longestLag(30 * time.Second); lag > 5*time.Second || len(terms) > 10 {
+			if lag := w.longestLag(30 * time.Second); lag > 5*time.Second || len(terms) > most {
 				t.Errorf("a hash took %v, and the control lane had %d leaders", lag, len(terms))
 			}
 		})

@@ -66,6 +66,36 @@ func TestALeaderCutOffFromOneSideGivesUpTheLead(t *testing.T) {
 	}
 }
 
+func TestAnAgentIsServedThroughAFollower(t *testing.T) {
+	t.Parallel()
+	w := newWorld(2, nil)
+	cutOffForGood(w, 1, model.Agent, bothWays)
+	terms := map[uint64]bool{}
+	var saved, commanded, replied bool
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		if w.net.Now() < time.Second || to.Node.Role() != model.Agent || uint32(from.Node) == w.topology.Lanes[1].Replicas[0] {
+			return true
+		}
+		ofLane := from.Port == actor.LanePort(1)
+		switch m := msg.(type) {
+		case *meshpb.Leader:
+			if ofLane {
+				terms[m.Term] = true
+			}
+		case *meshpb.OfferReply:
+			saved = saved || ofLane && m.Status == meshpb.OfferReply_STATUS_SAVED
+		case *meshpb.Commands:
+			commanded = commanded || ofLane
+		case *meshpb.Replies:
+			replied = replied || m.Lane == 1 && len(m.Packed) > 0
+		}
+		return true
+	})
+	if violations := w.run().Violations; len(violations) > 0 || len(terms) != 1 || !saved || !commanded || !replied {
+		t.Errorf("results saved: %t; commands: %t; replies: %t; terms: %v; violations: %v", saved, commanded, replied, terms, violations)
+	}
+}
+
 func TestALeaderThatKeepsTheLeadIsNoticed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(1, nil)
@@ -97,8 +127,7 @@ func TestAnAgentThatAnyReplicaHearsIsNotSilent(t *testing.T) {
 }
 
 func withoutHandover(_, _ actor.Addr, msg any) bool {
-	_, stranded := msg.(*meshpb.Stranded)
-	return !stranded
+	return !is[*meshpb.Stranded](msg) && !is[*meshpb.Forwarded](msg)
 }
 
 func mustViolate(t *testing.T, w *world, promise Promise, detail string) {

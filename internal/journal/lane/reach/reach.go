@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -104,6 +105,12 @@ func (r reach) stranded(replica model.NodeID) (nodes []model.NodeID) {
 	return nodes
 }
 
+// stranded leaves out agents, once followers stand in for them.
+func (l *Links) stranded(replica model.NodeID) []model.NodeID {
+	served := rules.InForce(l.log.Topology).ForwardsForAgents()
+	return slices.DeleteFunc(l.reach.stranded(replica), func(node model.NodeID) bool { return served && node.Role() == model.Agent })
+}
+
 // heeded counts the moves of the lead that each node's word has caused. Every replica keeps it.
 type heeded map[model.NodeID]heeding
 
@@ -165,7 +172,7 @@ func (l *Links) heed(nodes []model.NodeID, backed bool) {
 // lonePatience is how many ticks one node's word must last.
 func (l *Links) lonePatience(accusers []model.NodeID, advice Advice) int {
 	switch {
-	case l.reach.strandsAgent(l.env.Self().Node):
+	case slices.ContainsFunc(accusers, func(node model.NodeID) bool { return node.Role() == model.Agent }):
 		return loneAgentTicks
 	case slices.ContainsFunc(accusers, func(node model.NodeID) bool { return slices.Contains(advice.Judged, node) }):
 		return int(judgedWithin / logbook.TickEvery)
@@ -176,15 +183,6 @@ func (l *Links) lonePatience(accusers []model.NodeID, advice Advice) int {
 
 func workersAgree(nodes []model.NodeID) bool {
 	return len(slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return node.Role() != model.Worker })) > 1
-}
-
-func (r reach) strandsAgent(replica model.NodeID) bool {
-	for node := range r {
-		if node.Role() == model.Agent && r.fails(node, replica) {
-			return true
-		}
-	}
-	return false
 }
 
 // Note takes a worker's or an agent's own word, and passes it to a leader that cannot have heard it.
@@ -210,7 +208,7 @@ func (l *Links) setReach(node model.NodeID, replicas []uint32) {
 // moves end if they tell the truth.
 func (l *Links) Steer(advice Advice) {
 	better, ruledOut := advice.Better, func(node model.NodeID) bool { return slices.Contains(advice.RuledOut, node) }
-	accusers := l.reach.stranded(l.env.Self().Node)
+	accusers := l.stranded(l.env.Self().Node)
 	judging := l.heeded.judging(l.env.Uptime()) || advice.Relieving
 	accusers = slices.DeleteFunc(accusers, func(node model.NodeID) bool { return slices.Contains(advice.Spared, node) })
 	backed := workersAgree(accusers)
@@ -219,7 +217,7 @@ func (l *Links) Steer(advice Advice) {
 	best, fewest := model.NodeID(0), own
 	if own > 0 {
 		for _, node := range l.log.HealthyFollowers() {
-			if n := len(l.reach.stranded(node)); n < fewest && !ruledOut(node) && slices.Contains(l.log.Replicas(), uint32(node)) {
+			if n := len(l.stranded(node)); n < fewest && !ruledOut(node) && slices.Contains(l.log.Replicas(), uint32(node)) {
 				best, fewest = node, n
 			}
 		}
@@ -239,7 +237,7 @@ func (l *Links) Steer(advice Advice) {
 		l.heed(accusers, backed)
 	}
 	unfit := model.NodeID(l.log.Replicas()[0])
-	if !ruledOut(unfit) && len(l.reach.stranded(unfit)) <= own && !judging {
+	if !ruledOut(unfit) && len(l.stranded(unfit)) <= own && !judging {
 		unfit = 0
 	}
 	l.log.Raft.Advise(better, unfit)

@@ -60,10 +60,7 @@ func Sample(ctx context.Context, circuit *qasm.Circuit, shots int, noise Noise, 
 	if err := p.rehearse(ctx); err != nil {
 		return err
 	}
-	s := sampler{
-		plan: p, noise: noise, random: random,
-		state: newState(circuit.Qubits), memory: make(qasm.Memory, circuit.Bits), spares: make([]byte, 1+circuit.Spares),
-	}
+	s := newSampler(p, noise, random)
 	if err := s.prepare(ctx); err != nil {
 		return err
 	}
@@ -83,7 +80,7 @@ type sampler struct {
 	plan
 	noise  Noise
 	random *rand.Rand
-	state  state
+	path   path
 	memory qasm.Memory
 	spares []byte
 
@@ -93,6 +90,10 @@ type sampler struct {
 	ideal, failedBy []float64
 }
 
+func newSampler(p plan, noise Noise, random *rand.Rand) *sampler {
+	return &sampler{plan: p, noise: noise, random: random, path: newPath(p.Qubits), memory: make(qasm.Memory, p.Bits), spares: make([]byte, 1+p.Spares)}
+}
+
 func (s *sampler) prepare(ctx context.Context) error {
 	if slices.ContainsFunc(s.body, func(op qasm.Op) bool { return op.Kind != qasm.OpGate }) {
 		return nil
@@ -100,12 +101,10 @@ func (s *sampler) prepare(ctx context.Context) error {
 	if err := s.run(ctx, math.MaxInt); err != nil {
 		return err
 	}
-	s.ideal = make([]float64, len(s.state))
-	total := 0.0
-	for i, amplitude := range s.state {
-		total += probability(amplitude)
-		s.ideal[i] = total
+	if err := s.path.catchUp(ctx); err != nil {
+		return err
 	}
+	s.ideal = s.path.state.cumulative()
 	clean := 1.0
 	for i := range s.body {
 		clean *= 1 - s.noise.after(&s.body[i].Gate)
@@ -135,21 +134,15 @@ func (s *sampler) shot(ctx context.Context) error {
 	if err := s.run(ctx, firstFailure); err != nil {
 		return err
 	}
-	left, index := s.random.Float64(), 0
-	for i, amplitude := range s.state {
-		// Rounding must never pick an impossible state.
-		if p := probability(amplitude); p > 0 && left >= 0 {
-			left, index = left-p, i
-		}
-	}
+	index, err := s.path.pick(ctx, s.random.Float64())
 	s.readFinal(index)
-	return nil
+	return err
 }
 
 // run executes the body from the start. The gate at firstFailure fails, those
 // before it do not, and those after it fail at random.
 func (s *sampler) run(ctx context.Context, firstFailure int) error {
-	s.state.restart()
+	s.path.restart()
 	meter := meter{ctx: ctx}
 	for pc := 0; pc < len(s.body); {
 		op, next := &s.body[pc], pc+1
@@ -161,16 +154,19 @@ func (s *sampler) run(ctx context.Context, firstFailure int) error {
 		case op.Spare != 0:
 			s.runOnSpare(op)
 		case op.Kind == qasm.OpGate:
-			s.state.apply(&op.Gate)
-			if pc == firstFailure || pc > firstFailure && s.random.Float64() < s.noise.after(&op.Gate) {
-				s.depolarise(qubitsOf(op))
+			err = s.path.do(ctx, move{op: op})
+			if err == nil && (pc == firstFailure || pc > firstFailure && s.random.Float64() < s.noise.after(&op.Gate)) {
+				err = s.depolarise(ctx, qubitsOf(op))
 			}
 		case op.Kind == qasm.OpClassical:
-			if next, err = op.Execute(pc, s.memory); err != nil {
-				return err
+			if next, err = op.Execute(pc, s.memory); next != pc+1 {
+				s.path.turn(pc, next)
 			}
 		default:
-			s.measure(op)
+			err = s.measure(ctx, pc)
+		}
+		if err != nil {
+			return err
 		}
 		pc = next
 	}
@@ -180,21 +176,30 @@ func (s *sampler) run(ctx context.Context, firstFailure int) error {
 var paulis = [4]qasm.Matrix{qasm.Identity, qasm.PauliX, qasm.PauliY, qasm.PauliZ}
 
 // depolarise applies a uniformly random Pauli string, other than the identity.
-func (s *sampler) depolarise(qubits uint32) {
+func (s *sampler) depolarise(ctx context.Context, qubits uint32) error {
+	if err := s.path.leave(ctx); err != nil {
+		return err
+	}
 	choice := 1 + s.random.Uint64N(1<<(2*bits.OnesCount32(qubits))-1)
 	for ; choice != 0; choice, qubits = choice>>2, qubits&(qubits-1) {
-		s.state.apply(&qasm.Gate{Matrix: paulis[choice&3], Target: bits.TrailingZeros32(qubits)})
+		s.path.state.apply(&qasm.Gate{Matrix: paulis[choice&3], Target: bits.TrailingZeros32(qubits)})
 	}
+	return nil
 }
 
-func (s *sampler) measure(op *qasm.Op) {
-	odds := s.state.odds(op.Qubit)
+func (s *sampler) measure(ctx context.Context, pc int) error {
+	op := &s.body[pc]
+	odds, err := s.path.odds(ctx, op.Qubit)
+	if err != nil {
+		return err
+	}
 	var found byte
 	if s.random.Float64()*(odds[0]+odds[1]) < odds[1] {
 		found = 1
 	}
-	s.state.collapse(op, found, odds[found])
 	s.read(op, found)
+	s.path.turn(pc, int(found))
+	return s.path.do(ctx, move{op, found, odds[found]})
 }
 
 func (s *sampler) readFinal(index int) {

@@ -39,6 +39,15 @@ func probability(amplitude complex128) float64 {
 	return real(amplitude)*real(amplitude) + imag(amplitude)*imag(amplitude)
 }
 
+func (s state) cumulative() []float64 {
+	sums, total := make([]float64, len(s)), 0.0
+	for i, amplitude := range s {
+		total += probability(amplitude)
+		sums[i] = total
+	}
+	return sums
+}
+
 // valueOf is a qubit's value in the basis state with the given index.
 func valueOf(qubit, index int) byte {
 	if qubit == qasm.None {

@@ -26,6 +26,7 @@ from ..session import MAX_SHOTS, Command
 from .errors import CannotRun
 from .export import in_place
 from .folding import folded, is_entangling, written_out
+from .grouping import commuting
 from .options import EstimatorOptions, Mitigation, switched
 from .sweeps import Points, check_size, numbers_in
 from .template import Slots
@@ -71,6 +72,10 @@ class Planner:
         self._as_recorded = host.FORMAT in (1, 2)
         """A script of an earlier release must make the requests that are in its record."""
         self.allows_routing = not (self.mitigates or self._as_recorded)
+        self.forget()
+
+    def forget(self) -> None:
+        """Begins again, with no pub."""
         self._numbers = self._most_shots = 0
         self.measured: dict[bool, tuple[QuantumCircuit, set[int]]] = {}
         """For circuits on physical qubits, and for the others: the widest, emptied, and all qubits that are read."""
@@ -187,11 +192,12 @@ def _groups(pub: EstimatorPub) -> Iterator[_Group]:
         for offset, observable in zip(offsets, observables, strict=True):
             for pauli, weight in _pauli_terms(dict(observable)).items():
                 uses[pauli].append([offset, weight])
-        for group in PauliList(sorted(uses)).group_commuting(qubit_wise=True):
+        for labels in commuting(sorted(uses)):
+            group = PauliList(labels)
             basis = Pauli((group.z.any(axis=0), group.x.any(axis=0)))
             qubits = np.flatnonzero(basis.x | basis.z).tolist() or [0]
-            masks = [sum(1 << int(n) for n in np.flatnonzero(row[qubits])) for row in group.x | group.z]
-            labelled = zip(masks, group.to_labels(), strict=True)
+            rows = np.packbits((group.x | group.z)[:, qubits], axis=1, bitorder="little")
+            labelled = zip((int.from_bytes(row, "little") for row in rows), labels, strict=True)
             terms = [[hex(mask << pub.circuit.num_clbits), uses[pauli]] for mask, pauli in labelled]
             yield _Group(basis, qubits, terms, alike, places[alike, 0].tolist())
 
@@ -225,6 +231,9 @@ def _pauli_terms(observable: Mapping[str, float]) -> dict[str, float]:
     """Writes each projector as a sum of two Paulis. Qiskit would read a leading +, - or 1 as a phase."""
     terms: dict[str, float] = defaultdict(float)
     for label, weight in observable.items():
+        if not label.strip("IXYZ"):
+            terms[label] += float(weight)
+            continue
         if sum(letter not in "IXYZ" for letter in label) > _MAX_PROJECTORS:
             raise CannotRun(f"a term of an observable may have up to {_MAX_PROJECTORS} projectors; use the Sampler")
         for pauli, share in SparsePauliOp.from_sparse_observable(SparseObservable(label)).to_list():

@@ -1,9 +1,10 @@
 """Primitives whose jobs outlive their client. The circuits' labels hold all that is needed to read the result."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from itertools import chain, starmap
+from functools import partial
+from itertools import chain
 from typing import Any
 
 from qiskit.exceptions import QiskitError
@@ -33,11 +34,13 @@ from .job import RepriseJob, checked
 from .measuring import Planner
 from .options import EstimatorOptions, Mitigation, PrimitiveOptions, SamplerOptions
 from .results import Analysis, EstimatorResult
+from .stacking import Pub, stacked
 from .sweeps import Points, dealt, dealt_by_point, pipelined
 
 _ID_SEPARATOR = "+"
 
-_Planned = tuple[SamplerPub | EstimatorPub, Json, list[Command]]
+_Planned = tuple[Json, list[Command]]
+_Plan = Callable[[int, Any], _Planned]
 
 
 class PrimitiveJob(BasePrimitiveJob):
@@ -126,10 +129,39 @@ def _found(backend: RepriseBackend, job_id: str) -> PrimitiveJob:
     return PrimitiveJob([backend.retrieve_job(each) for each in job_id.split(_ID_SEPARATOR)])
 
 
-def _gathered(pubs: Iterable[_Planned], backend: RepriseBackend) -> tuple[list[Json], list[Command], list[Json]]:
+def _ways(given: Iterable[object], coerced: Iterator[Pub]) -> Iterator[Iterable[tuple[Pub, int]]]:
+    """Yields the pubs stacked, if any can be, and then as given, so that an error names the right one.
+
+    A generator may change its circuit for the next pub, so only a list's are stacked.
+    """
+    pubs: Iterable[Pub] = coerced
+    if isinstance(given, Sequence) and not edition.IS_EARLIER:
+        pubs = list(coerced)
+        if len(fewer := list(stacked(pubs))) < len(pubs):
+            yield fewer
+    yield ((each, 0) for each in pubs)
+
+
+def _planned(
+    given: Iterable[object], coerced: Iterator[Pub], begin: Callable[[], _Plan], backend: RepriseBackend
+) -> tuple[list[Json], list[Command], list[Json]]:
+    with backend._exporting():
+        *others, last = _ways(given, coerced)
+        for pubs in others:
+            with suppress(CannotRun):
+                return _gathered(pubs, begin(), backend)
+        return _gathered(last, begin(), backend)
+
+
+def _gathered(
+    pubs: Iterable[tuple[Pub, int]], plan_of: _Plan, backend: RepriseBackend
+) -> tuple[list[Json], list[Command], list[Json]]:
     """Finishes with each pub before it takes the next, for which a generator may change its arrays."""
     plans, commands, metadata = [], [], []
-    for pub, plan, of_pub in pubs:
+    for n, (pub, count) in enumerate(pubs):
+        plan, of_pub = plan_of(n, pub)
+        if count:
+            plan["stacked"] = True
         backend._check_routing(pub.circuit)
         plan["shape"] = list(pub.shape)
         plan["metadata"]["circuit_metadata"] = plain_metadata(pub.circuit)
@@ -211,8 +243,7 @@ class Sampler(_Primitive, BaseSamplerV2):
 
     def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None, tags: Tags = ()) -> PrimitiveJob:
         coerced = (SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs)
-        with self.backend._exporting():
-            plans, commands, metadata = _gathered(starmap(_plan_sampling, enumerate(coerced)), self.backend)
+        plans, commands, metadata = _planned(pubs, coerced, lambda: _plan_sampling, self.backend)
         backends = self.backend._spread(self.devices)
         hands = zip(backends, dealt(commands, len(backends)), strict=True)
         return PrimitiveJob(self._start(hands, plans, stream=True, tags=tags), metadata)
@@ -229,7 +260,7 @@ def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
     points = Points(n, circuit, pub.parameter_values, pub.shots)
     every = list(range(points.count))
     commands = [replace(each, packed=True) for each in points.commands(every, every)] if every else []
-    return pub, {"registers": registers, "metadata": {"shots": pub.shots}}, commands
+    return {"registers": registers, "metadata": {"shots": pub.shots}}, commands
 
 
 class Estimator(_Primitive, BaseEstimatorV2):
@@ -272,9 +303,12 @@ class Estimator(_Primitive, BaseEstimatorV2):
         if planner.mitigates and self.backend._move:
             raise CannotRun("mitigation needs one device for all of an estimate's shots; use a backend without move")
         coerced = (EstimatorPub.coerce(pub, precision) for pub in pubs)
-        with self.backend._exporting():
-            planned = (self._plan(planner, n, pub) for n, pub in enumerate(coerced))
-            plans, commands, metadata = _gathered(planned, self.backend)
+
+        def begin() -> _Plan:
+            planner.forget()
+            return partial(self._plan, planner)
+
+        plans, commands, metadata = _planned(pubs, coerced, begin, self.backend)
         is_unplaced = planner.mitigates and not all(plan["physical"] for plan in plans)
         backend = (is_unplaced and self._for_unplaced()) or self.backend
         backends = backend._spread(self.devices, move=not planner.mitigates)
@@ -306,7 +340,7 @@ class Estimator(_Primitive, BaseEstimatorV2):
         plan, commands = planner.plan(n, pub)
         if planner.allows_routing and "twirls" in plan and self.backend._may_move_qubits(pub.circuit):
             plan["routed"] = True
-        return pub, plan, commands
+        return plan, commands
 
 
 def _check_covers(calibration: Calibration, planner: Planner, backends: Sequence[RepriseBackend]) -> None:

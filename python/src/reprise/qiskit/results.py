@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import chain
 from typing import Any
 
 from qiskit.primitives import PrimitiveResult, PubResult
@@ -15,6 +16,7 @@ from .estimates import Estimates
 from .job import origin, provenance_of_rows
 from .options import Mitigation
 from .readout import sampled
+from .stacking import unstacked
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,10 @@ class Analysis:
         ]
         for each, metadata in zip(results, self.circuit_metadata, strict=False):
             each.metadata["circuit_metadata"] = metadata
+        parts = (
+            unstacked(each) if plan.get("stacked") else [each] for each, plan in zip(results, self._plans, strict=True)
+        )
+        results = list(chain.from_iterable(parts))
         return PrimitiveResult(results, whole) if samples else EstimatorResult(results, whole, self)
 
 

@@ -12,6 +12,7 @@ from qiskit.primitives import BindingsArray
 from ..session import MAX_SHOTS, Command
 from .binding import bindable
 from .errors import CannotRun
+from .shortening import shortened
 from .template import Slots, Template
 from .twirling import Twirl
 
@@ -65,14 +66,14 @@ class Points:
         if template := self._template:
             if basis not in self._exported:
                 circuit = measured(template.circuit, template.slots)
-                self._exported[basis] = template.slots.command(circuit, template.columns | twirls)
+                self._exported[basis] = shortened(template.slots.command(circuit, template.columns | twirls))
             inputs = {name: column[points] for name, column in template.columns.items()}
             command = self._labelled(replace(self._exported[basis], inputs=inputs), places=list(places), **label)
             yield _twirled(command, twirl)
             return
         for point, place in zip(points, places, strict=True):
             bound, slots = bindable(self._circuit).assign_parameters(self._values[point]), Slots()
-            command = self._labelled(slots.command(measured(bound, slots), twirls), places=[place], **label)
+            command = self._labelled(shortened(slots.command(measured(bound, slots), twirls)), places=[place], **label)
             yield _twirled(command, twirl)
 
     def _labelled(self, command: Command, **label: Any) -> Command:

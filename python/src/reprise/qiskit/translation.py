@@ -54,7 +54,12 @@ class Translation:
     @property
     def is_long(self) -> bool:
         swaps = _joins(self.listing["instructions"]) * (self.target.num_qubits or 0)
-        return swaps > _LONG_SWAPS and bool(self.target.build_coupling_map())
+        if swaps <= _LONG_SWAPS or not (coupling := self.target.build_coupling_map()):
+            return False
+        pairs = {frozenset(each) for each in coupling.get_edges()}
+        joining = (each for each in self.listing["instructions"] if _joins([each]))
+        is_placed = self.listing["physical"] or self.in_place
+        return not (is_placed and all(frozenset(each.get("qubits", ())) in pairs for each in joining))
 
     def here(self) -> QuantumCircuit:
         listing = self.listing | {"instructions": fenced(self.listing["instructions"])}

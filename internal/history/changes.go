@@ -65,7 +65,7 @@ func (c *Changes) Add(b Batch) {
 		c.held = c.held[:last]
 	}
 	for _, job := range b.Jobs {
-		c.bulk += proto.Size(job.Spec) + proto.Size(job.Result)
+		c.bulk += grid.RoughBytes(job.Spec) + grid.ResultBytes(job)
 	}
 	for _, amendment := range b.Amendments {
 		c.bulk += proto.Size(amendment)

@@ -29,7 +29,8 @@ func refuse(reason reprisev1.Reason, format string, args ...any) *refusal {
 type requestKey [16]byte
 
 func keyOf(owner, requestID string) requestKey {
-	sum := sha256.Sum256(append(binary.AppendUvarint(nil, uint64(len(owner))), owner+requestID...))
+	text := binary.AppendUvarint(make([]byte, 0, 128), uint64(len(owner)))
+	sum := sha256.Sum256(append(append(text, owner...), requestID...))
 	return requestKey(sum[:len(requestKey{})])
 }
 

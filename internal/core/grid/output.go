@@ -63,6 +63,8 @@ type output struct {
 	receipts       [model.MaxParts][]*journalpb.Receipt
 	devices        []string
 	inner, encoded []byte
+	// bare is the latest Start without its program.
+	bare []byte
 }
 
 type placedRecord struct {
@@ -243,8 +245,8 @@ func emptied[T any](list []T) []T {
 }
 
 func (out *output) block() (block []byte) {
-	const typicalRecordBytes = 24
-	block = slices.Grow(block, len(out.windowRecords)+typicalRecordBytes*(len(out.otherRecords)+len(out.told)))
+	const otherBytes, sentBytes = 96, 24
+	block = slices.Grow(block, len(out.windowRecords)+otherBytes*len(out.otherRecords)+sentBytes*len(out.told))
 	copied := 0
 	for _, other := range out.otherRecords {
 		block, copied = record.Append(append(block, out.windowRecords[copied:other.at]...), other.record), other.at

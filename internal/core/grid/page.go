@@ -29,7 +29,7 @@ func (p *Page[T]) Add(item T, asked uint32) bool {
 
 // Abridge returns a job without its arguments and its result, if they are large. It leaves the original as it is.
 func Abridge(job *reprisev1.Job) *reprisev1.Job {
-	longArgs, longResult := len(job.Spec.GetArgsJson()) > keptArgs, resultBytes(job) > listedResult
+	longArgs, longResult := len(job.Spec.GetArgsJson()) > keptArgs, ResultBytes(job) > listedResult
 	if longArgs || longResult {
 		job = proto.CloneOf(job)
 	}
@@ -51,6 +51,17 @@ func (g *Grid) dropArgs(j *job) {
 }
 
 // Bulk returns the size of a job's arguments and result.
-func Bulk(job *reprisev1.Job) int { return len(job.Spec.GetArgsJson()) + resultBytes(job) }
+func Bulk(job *reprisev1.Job) int { return len(job.Spec.GetArgsJson()) + ResultBytes(job) }
 
-func resultBytes(job *reprisev1.Job) int { return len(job.Result.GetRaw()) + len(job.Result.GetJson()) }
+// RoughBytes returns about the memory that a spec takes, in a fraction of the time that its exact size would. No rule depends on it.
+func RoughBytes(spec *reprisev1.JobSpec) int {
+	const perSpec, perName = 256, 128
+	size := perSpec + len(spec.GetArgsJson()) + perName*(len(spec.GetSharedWith())+len(spec.GetReadableBy())+len(spec.GetAllow())+len(spec.GetLinks()))
+	if len(spec.GetTags()) > 0 {
+		size += proto.Size(spec) - len(spec.ArgsJson)
+	}
+	return size
+}
+
+// ResultBytes returns the size of a job's result.
+func ResultBytes(job *reprisev1.Job) int { return len(job.Result.GetRaw()) + len(job.Result.GetJson()) }

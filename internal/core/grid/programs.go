@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -54,17 +55,40 @@ func (g *Grid) forgetPrograms() {
 func (g *Grid) start(j *job, start *journalpb.Start, shared *journalpb.GridProgram) {
 	program := start.Program
 	start.Program = nil
-	bare := slices.Clone(g.encode(startField, start))
+	g.out.bare = appendMessage(g.out.bare[:0], start)
 	for _, p := range j.parts {
-		start.Program, start.KeepProgram, start.ProgramFrom = program, shared != nil, nil
-		if shared != nil {
-			if start.ProgramFrom = g.bring(shared, p.cell); start.ProgramFrom != nil {
-				start.Program, start.KeepProgram = nil, false
-			}
-		}
+		g.out.encoded = append(g.out.encoded[:0], g.out.bare...)
+		bare := g.listEncoded(startField)
 		g.deliver(p, bare)
-		p.start, p.bareBytes = slices.Clone(g.encode(startField, start)), len(bare)
+		p.bareBytes = len(bare)
+		var from *journalpb.StartRef
+		if shared != nil {
+			from = g.bring(shared, p.cell)
+		}
+		if from != nil {
+			p.start = slices.Clone(g.encodeShortStart(from))
+		} else {
+			start.Program, start.KeepProgram = program, shared != nil
+			p.start = slices.Clone(g.encode(startField, start))
+		}
 	}
+}
+
+// encodeShortStart is encode for the bare start with a program_from. It spares encoding the spec again.
+func (g *Grid) encodeShortStart(from *journalpb.StartRef) []byte {
+	const programFromField = 10
+	bare, at := g.out.bare, 0
+	for at < len(bare) {
+		number, _, size := protowire.ConsumeField(bare[at:])
+		if number > programFromField {
+			break
+		}
+		at += size
+	}
+	g.out.inner = appendMessage(g.out.inner[:0], from)
+	head := protowire.AppendTag(append(g.out.encoded[:0], bare[:at]...), programFromField, protowire.BytesType)
+	g.out.encoded = append(protowire.AppendBytes(head, g.out.inner), bare[at:]...)
+	return g.listEncoded(startField)
 }
 
 // sharedProgram returns the stored program, if a job may take it from an earlier start. Shards

@@ -53,6 +53,8 @@ func Append(block []byte, r *reprisev1.Record) []byte {
 		msg, block = kind.Job, open(block, KindJob, proto.Size(kind.Job))
 	case *reprisev1.Record_Scope:
 		msg, block = kind.Scope, open(block, KindScope, proto.Size(kind.Scope))
+	case *reprisev1.Record_Act:
+		msg, block = kind.Act, open(block, KindAct, proto.Size(kind.Act))
 	default:
 		block = binary.AppendUvarint(block, uint64(proto.Size(r)))
 	}

@@ -22,7 +22,7 @@ import (
 
 const (
 	// Changes are stored once there are maxUnsaved of them or maxUnsavedBytes, or saveEvery after the last time.
-	maxUnsaved      = 4096
+	maxUnsaved      = 8192
 	maxUnsavedBytes = 16 << 20
 	saveEvery       = 30 * time.Second
 	retryAfter      = time.Second

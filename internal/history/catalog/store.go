@@ -46,7 +46,13 @@ const listedBytes = 2 << 10
 // rowBytes is about what a row takes during a save, besides its value.
 const rowBytes = 128
 
-func index(kind, name string) uint64 { return model.Checksum([]byte(kind+"\x00"+name)) | 1<<63 }
+func index(kind string, names ...string) uint64 {
+	text := append(make([]byte, 0, 128), kind...)
+	for _, name := range names {
+		text = append(append(text, 0), name...)
+	}
+	return model.Checksum(text) | 1<<63
+}
 
 // jobsOf indexes the jobs that a researcher owns or that were ever shared with them, and faultsOf those jobs' faults.
 // Others' members, and the faults of others' studies, are reached through studiesOf.
@@ -54,7 +60,7 @@ func jobsOf(reader string) uint64   { return index("jobs", reader) }
 func faultsOf(reader string) uint64 { return index("faults", reader) }
 
 // submittedAs indexes the jobs of one request id.
-func submittedAs(owner, requestID string) uint64 { return index("request", owner+"\x00"+requestID) }
+func submittedAs(owner, requestID string) uint64 { return index("request", owner, requestID) }
 
 // faultsOfJob indexes the faults whose scope names a job or one of its members.
 func faultsOfJob(job uint64) uint64 { return job | 1<<62 }
@@ -161,7 +167,7 @@ func (s *store) stored(id uint64) *abridged {
 func (s *store) put(short *abridged) {
 	job := s.encircled((*reprisev1.Job)(short))
 	if s.jobs[job.Id] == nil {
-		s.bulkBytes += proto.Size(job.Spec) + rowBytes*(len(job.Spec.GetSharedWith())+len(job.Spec.GetReadableBy()))
+		s.bulkBytes += grid.RoughBytes(job.Spec)
 		table := submittedAs(job.Owner, job.RequestId)
 		s.requests[table] = append(s.requests[table], job.Id)
 	}
@@ -200,7 +206,9 @@ func (s *store) amend(a *journalpb.Amendment) {
 
 // save stores the changes, which reach through that seal. Views may read meanwhile, until forgetSaved.
 func (s *store) save(seal model.Seal) error {
-	v, rows := &view{store: s, err: s.unsound}, maps.Clone(s.bulk)
+	const rowsPerJob = 4
+	v, rows := &view{store: s, err: s.unsound}, make(map[runs.Key][]byte, len(s.bulk)+rowsPerJob*len(s.jobs))
+	maps.Copy(rows, s.bulk)
 	v.addColumns(rows, maps.Values(s.jobs))
 	for id, job := range s.jobs {
 		encoded := model.Marshal(job)

@@ -153,6 +153,7 @@ func (p *Places) addHaving(c Column, among *Places, least int) {
 type Chunk struct {
 	jobs   Places
 	fields map[string]*gathered
+	to     sink
 }
 
 // gathered is a column that is being made.
@@ -160,15 +161,19 @@ type gathered struct {
 	numbers map[string]int
 	values  []string
 	places  [][]byte
+	// last is the number of the latest value. Most fields have the same one in the next job.
+	last int
 }
 
 func (g *gathered) add(v value, place uint16) {
-	number, known := g.numbers[string(v)]
-	if !known {
-		number, g.values, g.places = len(g.values), append(g.values, string(v)), append(g.places, nil)
-		g.numbers[g.values[number]] = number
+	if len(g.values) == 0 || g.values[g.last] != string(v) {
+		known := false
+		if g.last, known = g.numbers[string(v)]; !known {
+			g.last, g.values, g.places = len(g.values), append(g.values, string(v)), append(g.places, nil)
+			g.numbers[g.values[g.last]] = g.last
+		}
 	}
-	g.places[number] = binary.LittleEndian.AppendUint16(g.places[number], place)
+	g.places[g.last] = binary.LittleEndian.AppendUint16(g.places[g.last], place)
 }
 
 // Add takes a job that is whole.
@@ -176,14 +181,15 @@ func (c *Chunk) Add(job *reprisev1.Job) {
 	if c.jobs.Add(job.Id); c.fields == nil {
 		c.fields = map[string]*gathered{}
 	}
-	to := &sink{take: func(field string, v value) {
+	to := &c.to
+	to.take = func(field string, v value) {
 		g := c.fields[field]
 		if g == nil {
 			g = &gathered{numbers: map[string]int{}}
 			c.fields[field] = g
 		}
 		g.add(v, uint16(job.Id%ChunkJobs))
-	}}
+	}
 	for field, fill := range plainFields {
 		to.field = field
 		fill(job, to)
@@ -196,13 +202,28 @@ func (c *Chunk) Add(job *reprisev1.Job) {
 	to.outermost("result", document(job, "result"))
 }
 
+type namedNode struct {
+	field string
+	node  gjson.Result
+}
+
+// under returns the name of a field's member. Jobs have mostly the same ones, so each is made once.
+func (s *sink) under(field, key string) string {
+	s.buffer = append(append(append(s.buffer[:0], field...), '.'), key...)
+	name, known := s.inner[string(s.buffer)]
+	if !known {
+		if name = string(s.buffer); s.inner == nil {
+			s.inner = map[string]string{}
+		}
+		s.inner[name] = name
+	}
+	return name
+}
+
 // outermost passes on the values of a document that the columns have room for, and names the fields under which others lie.
 func (s *sink) outermost(root string, document gjson.Result) {
-	type named struct {
-		field string
-		node  gjson.Result
-	}
-	queue := append(make([]named, 0, maxItems), named{root, document})
+	queue := append(s.queue[:0], namedNode{root, document})
+	defer func() { s.queue = queue }()
 	for i := 0; i < len(queue); i++ {
 		next, before := queue[i], len(queue)
 		fits := len(next.node.Str) <= maxTextBytes
@@ -214,9 +235,9 @@ func (s *sink) outermost(root string, document gjson.Result) {
 			} else if i > 0 {
 				most = min(most, before+maxMembers)
 			}
-			members(next.field, next.node, func(field string, member gjson.Result) bool {
-				if fits = len(queue) < most && len(field) <= maxTextBytes; fits {
-					queue = append(queue, named{field, member})
+			members(next.node, func(key string, member gjson.Result) bool {
+				if fits = len(queue) < most && len(next.field)+1+len(key) <= maxTextBytes; fits {
+					queue = append(queue, namedNode{s.under(next.field, key), member})
 				}
 				return fits
 			})

@@ -46,6 +46,9 @@ type sink struct {
 	take   func(field string, v value)
 	field  string
 	buffer value
+	// queue and inner serve outermost.
+	queue []namedNode
+	inner map[string]string
 }
 
 func (s *sink) put(v value) {
@@ -141,13 +144,13 @@ func document(job *reprisev1.Job, root string) gjson.Result {
 }
 
 // members visits those of an object, or a list's under their positions.
-func members(field string, node gjson.Result, visit func(field string, member gjson.Result) bool) {
+func members(node gjson.Result, visit func(key string, member gjson.Result) bool) {
 	position, isList := -1, node.IsArray()
 	node.ForEach(func(key, member gjson.Result) bool {
 		if position++; isList {
 			key.Str = strconv.Itoa(position)
 		}
-		return visit(field+"."+key.Str, member)
+		return visit(key.Str, member)
 	})
 }
 
@@ -186,8 +189,8 @@ func (p paths) walk(field string, node gjson.Result, visit func(field string, no
 		visit(field, node)
 	}
 	if leadsOn && node.Type == gjson.JSON {
-		members(field, node, func(inner string, member gjson.Result) bool {
-			p.walk(inner, member, visit)
+		members(node, func(key string, member gjson.Result) bool {
+			p.walk(field+"."+key, member, visit)
 			return true
 		})
 	}

@@ -23,7 +23,10 @@ type Key struct{ Table, ID uint64 }
 
 // Compare orders keys.
 func (k Key) Compare(other Key) int {
-	return cmp.Or(cmp.Compare(k.Table, other.Table), cmp.Compare(other.ID, k.ID))
+	if k.Table != other.Table {
+		return cmp.Compare(k.Table, other.Table)
+	}
+	return cmp.Compare(other.ID, k.ID)
 }
 
 // Row is a key and its value.

@@ -53,9 +53,12 @@ So no refund was wrong, but the agents were healthy, and the grid was late. Thre
 | It counted up to 260 ms. | Up to a lease, in semantics 6. The excess ends with the next measure, or a stall that is over would idle devices for seconds. |
 | Only `movable` windows allowed for it. | Every booking without a stated time does, in semantics 6. One that lasts longer than the delay stays where it was. |
 
+The fault also blamed the link for all. Each schedule now says how long after its seal it was decided, and a lapse names that if it was most of the news's age.
+Its reason stays `agent_silent`, as for other stalls of the cluster. While the control lane seals nothing, no schedule is late, and the text still says only that news did not come.
+
 The same run then had 50 and 137 lapses, and passed check 4 twice. It is too unsteady to show a gain in their number.
 
 **What is left.** A delay that grows faster than its measure comes back [still loses windows](../limits.md#late-news-of-a-short-window), as do turns from the queue that are shorter than the delay.
 Check 5 still fails when a cluster starts too few jobs to book its devices.
 
-**Tests.** `TestAWindowThatOpensOnTimeExplainsNoLapse`, `TestSlowNewsOfWindowsIsConfirmedUnasked` and the transcript `late_news.txt`.
+**Tests.** `TestAWindowThatOpensOnTimeExplainsNoLapse`, `TestSlowNewsOfWindowsIsConfirmedUnasked`, `TestALapseBlamesTheGridOnlyIfThatWasLate` and the transcript `late_news.txt`.

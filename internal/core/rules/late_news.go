@@ -3,3 +3,6 @@ package rules
 // AllowsForLateNews says that a booking without a stated time ends after its agent will hear of it, even if that takes a second.
 // Before, only movable ones did, and only up to 260 ms.
 func (s Set) AllowsForLateNews() bool { return s.Version() >= 6 }
+
+// NamesALateGrid says that an agent is told how late each schedule was decided, so that its lapse can name that as the cause.
+func (s Set) NamesALateGrid() bool { return s.Version() >= 6 }

@@ -41,6 +41,8 @@ type lease struct {
 	wasSlow   bool
 	// lapsedAt is the time of the last schedule before a lapse that is yet to be reported, or 0.
 	lapsedAt model.Time
+	// gridBehind is how late the grid was with the news that showed it, or 0 if that was not the cause.
+	gridBehind model.Time
 	// recoveredAt is the end of the latest lapse that has been reported.
 	recoveredAt model.Time
 	// awaiting is the first movable window whose command waits for news, or nil.
@@ -104,7 +106,7 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 		lapsed, a.lease.awaiting = lapsed || now >= overdueAt(w.Start, w.End), nil
 	}
 	if a.lease.inForce && a.inCharge && a.lease.lapsedAt == 0 && (lapsed || slices.ContainsFunc(schedule.GetAdded(), late)) {
-		a.lease.lapsedAt = a.gridTime
+		a.lease.lapsedAt, a.lease.gridBehind = a.gridTime, gridsShare(update, now)
 	}
 	// A device may be waiting for this update, whether or not it changes the schedule.
 	if !a.current(now) || a.lease.lapsedAt != 0 {
@@ -122,6 +124,15 @@ func (a *Agent) noteAge(update *meshpb.ScheduleUpdate, now model.Time) {
 	if l.inForce && l.timedSeq == 0 && len(schedule.GetAdded()) > 0 && !update.GetWhole() && (l.wasSlow || now-sealed >= slowNews) {
 		l.wanted = max(l.wanted, model.Epoch(update.GetEpoch()))
 	}
+}
+
+// gridsShare returns how late the grid decided an update, if that explains most of its age. A figure that is well over its age comes from a wrong clock.
+func gridsShare(update *meshpb.ScheduleUpdate, now model.Time) model.Time {
+	share, age := model.Time(update.GetSchedule().GetDecidedAfter()), now-model.Time(update.GetTime())
+	if share < max(slowNews, age/2) || share > age+slowNews {
+		return 0
+	}
+	return share
 }
 
 // forgetFrom drops the windows that start at or after some time.
@@ -173,7 +184,7 @@ func (a *Agent) account() {
 }
 
 func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
-	lapse := &journalpb.Lapse{Start: int64(a.lease.lapsedAt), End: int64(now)}
+	lapse := &journalpb.Lapse{Start: int64(a.lease.lapsedAt), End: int64(now), GridBehind: int64(a.lease.gridBehind)}
 	windows := slices.Clone(a.closed)
 	for _, d := range a.devices {
 		windows = append(windows, d.begun...)

@@ -44,3 +44,25 @@ func TestSlowNewsOfWindowsIsConfirmedUnasked(t *testing.T) {
 		}
 	}
 }
+
+func TestALapseBlamesTheGridOnlyIfThatWasLate(t *testing.T) {
+	for cause, c := range map[string]struct{ decidedAfter, blamed time.Duration }{
+		"the grid": {180 * ms, 180 * ms}, "the link": {30 * ms, 0}, "the link, beside a clock that is ahead": {5 * time.Second, 0},
+	} {
+		w := newWorld(t, 1)
+		w.schedule.Leased = true
+		w.runTo(405 * ms)
+		w.frozen = true
+		w.runTo(610 * ms)
+		w.post(&meshpb.ScheduleUpdate{Epoch: w.epoch + 1, Since: w.epoch, Time: int64(at(410 * ms)), Schedule: &journalpb.Schedule{
+			Incarnation: w.schedule.Incarnation, AppliedSeq: w.schedule.AppliedSeq, Leased: true,
+			Added: []*journalpb.Window{w.window(1, 0, 460*ms, 480*ms)}, DecidedAfter: int64(c.decidedAfter),
+		}})
+		w.epoch++
+		w.frozen = false
+		w.runTo(700 * ms)
+		if lapses := w.lapses(); len(lapses) != 1 || time.Duration(lapses[0].GridBehind) != c.blamed {
+			t.Errorf("for %s, it reported %v", cause, lapses)
+		}
+	}
+}

@@ -78,6 +78,9 @@ func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 			a.changed, a.changes = h.seal.Epoch, nil
 			continue
 		}
+		if h.grid.Rules().NamesALateGrid() {
+			change.DecidedAfter = int64(h.env.Now() - h.seal.Time)
+		}
 		update := h.update(a.changed, change)
 		a.changed, a.changes = h.seal.Epoch, append(a.changes[max(0, len(a.changes)+1-keptChanges):], update)
 		if h.pushesTo(a) {

@@ -185,10 +185,12 @@ func (x *HeldUp) GetStalled() bool {
 
 // A span in which an agent lacked news. It opened no window then but those that are listed.
 type Lapse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Opened        []*Lapse_Opened        `protobuf:"bytes,3,rep,name=opened,proto3" json:"opened,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Start  int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End    int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Opened []*Lapse_Opened        `protobuf:"bytes,3,rep,name=opened,proto3" json:"opened,omitempty"`
+	// The decided_after of the news that came too late, if that was most of its age. Since semantics 6.
+	GridBehind    int64 `protobuf:"varint,185,opt,name=grid_behind,json=gridBehind,proto3" json:"grid_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *Lapse) GetOpened() []*Lapse_Opened {
 		return x.Opened
 	}
 	return nil
+}
+
+func (x *Lapse) GetGridBehind() int64 {
+	if x != nil {
+		return x.GridBehind
+	}
+	return 0
 }
 
 type Lapse_Opened struct {
@@ -321,11 +330,13 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x03R\x04lost\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x18\n" +
-	"\astalled\x18\x05 \x01(\bR\astalled\"\xab\x01\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\"\xcd\x01\n" +
 	"\x05Lapse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x128\n" +
-	"\x06opened\x18\x03 \x03(\v2 .reprise.journal.v1.Lapse.OpenedR\x06opened\x1a@\n" +
+	"\x06opened\x18\x03 \x03(\v2 .reprise.journal.v1.Lapse.OpenedR\x06opened\x12 \n" +
+	"\vgrid_behind\x18\xb9\x01 \x01(\x03R\n" +
+	"gridBehind\x1a@\n" +
 	"\x06Opened\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

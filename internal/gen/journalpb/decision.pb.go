@@ -3118,7 +3118,9 @@ type Schedule struct {
 	// The agent opens no window and starts no command once the lease of its latest update has ended. Since semantics 3.
 	Leased bool `protobuf:"varint,7,opt,name=leased,proto3" json:"leased,omitempty"`
 	// The grid waits for a Heard that names this epoch or a later one. Since semantics 3.
-	Confirm       uint64 `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm uint64 `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// For how many nanoseconds after its seal this was not yet decided, by its host's clock. No hash covers it. Since semantics 6.
+	DecidedAfter  int64 `protobuf:"varint,185,opt,name=decided_after,json=decidedAfter,proto3" json:"decided_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3205,6 +3207,13 @@ func (x *Schedule) GetLeased() bool {
 func (x *Schedule) GetConfirm() uint64 {
 	if x != nil {
 		return x.Confirm
+	}
+	return 0
+}
+
+func (x *Schedule) GetDecidedAfter() int64 {
+	if x != nil {
+		return x.DecidedAfter
 	}
 	return 0
 }
@@ -3437,7 +3446,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12\x14\n" +
 	"\x05lanes\x18\b \x01(\rR\x05lanes\x12\x18\n" +
-	"\amovable\x18\t \x01(\bR\amovable\"\x91\x02\n" +
+	"\amovable\x18\t \x01(\bR\amovable\"\xb7\x02\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\rR\x05agent\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -3447,7 +3456,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\aremoved\x18\x05 \x03(\v2\x1a.reprise.journal.v1.WindowR\aremoved\x120\n" +
 	"\x05added\x18\x06 \x03(\v2\x1a.reprise.journal.v1.WindowR\x05added\x12\x16\n" +
 	"\x06leased\x18\a \x01(\bR\x06leased\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\x04R\aconfirmB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
+	"\aconfirm\x18\b \x01(\x04R\aconfirm\x12$\n" +
+	"\rdecided_after\x18\xb9\x01 \x01(\x03R\fdecidedAfterB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
 
 var (
 	file_reprise_journal_v1_decision_proto_rawDescOnce sync.Once

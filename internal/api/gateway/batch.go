@@ -220,12 +220,6 @@ func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []
 		g.metrics.seconds.WithLabelValues(path.Base(procedure)).Observe(time.Since(began).Seconds())
 		g.metrics.count(procedure, err)
 	}()
-	if s, _ := g.door.shareOf(ctx, connect.Spec{Procedure: procedure}); s != nil {
-		if err := s.controls.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer s.controls.Release(1)
-	}
 	return b.call(ctx, call, sources)
 }
 

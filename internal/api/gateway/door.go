@@ -107,10 +107,12 @@ type door struct {
 	relievedAt time.Time
 }
 
-// allowance is what one researcher may still spend, and how soon it may enter the lanes.
+// allowance is what one researcher may still spend.
 type allowance struct {
-	buckets             [flows]*rate.Limiter
-	pace, starts, early *rate.Limiter
+	buckets [flows]*rate.Limiter
+	early   *rate.Limiter
+	// starts is the control leader's last word on the researcher's submissions.
+	starts ruling
 	// refusedUntil is when the last request of messages that was refused could be sent again.
 	refusedUntil time.Time
 	share        *share
@@ -128,7 +130,7 @@ func newDoor() *door {
 func (d *door) allowanceOf(caller access.Caller) *allowance {
 	a, ok := d.allowances.Get(caller.User)
 	if !ok {
-		a = &allowance{pace: newPace(), starts: newStartPace(), early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns()}
+		a = &allowance{early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns()}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
 		}
@@ -221,7 +223,7 @@ func (d *door) refuseUnread(caller access.Caller, r *http.Request) error {
 	if r.URL.Path != reprisev1connect.RepriseServiceSendProcedure {
 		return nil
 	} else if wait := d.refusedFor(caller); wait > 0 {
-		return pastRate(caller, messages, wait)
+		return overloaded(max(wait, busyHint), fmt.Errorf("%s sends more messages than the limit, or than the cluster gets through", caller.User))
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ func TestAGridThatIsBehindIsAskedLittleAndItsPushStillCounts(t *testing.T) {
 			return nil, ctx.Err()
 		}
 		e, pushes := newEffects(), make([]chan uplink.State, 3*maxAsking)
+		e.coming = func() bool { return true }
 		var calls sync.WaitGroup
 		for i := range pushes {
 			pushes[i] = make(chan uplink.State, 1)
@@ -31,6 +32,9 @@ func TestAGridThatIsBehindIsAskedLittleAndItsPushStillCounts(t *testing.T) {
 					t.Errorf("got %v, %v", job, err)
 				}
 			})
+		}
+		if time.Sleep(longestPush - time.Millisecond); asked.Load() != 0 {
+			t.Errorf("with the pushes on their way, the grid was asked %d times", asked.Load())
 		}
 		time.Sleep(10 * pushWait)
 		if asked.Load() != maxAsking {

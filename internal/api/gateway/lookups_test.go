@@ -82,7 +82,7 @@ func TestOnlyARequestIDThatMayBeLostIsRefused(t *testing.T) {
 	for i := range 64 {
 		asking.Go(func() {
 			id := []string{"known", "unknown"}[i%2]
-			past, err := g.lookUps.Ask(t.Context(), &journalpb.RequestName{Owner: "ada", RequestId: id})
+			past, err := g.lookUps.catalog.Ask(t.Context(), &journalpb.RequestName{Owner: "ada", RequestId: id})
 			if err != nil || errors.Is(past.err, history.ErrDamaged) != (id == "unknown") {
 				t.Errorf("the look-up of %q ends in %v, %v", id, past.err, err)
 			}

@@ -74,7 +74,7 @@ func (g *Gateway) earlierJob(ctx context.Context, submit *journalpb.Submit, clai
 func (g *Gateway) findRequest(ctx context.Context, submit *journalpb.Submit, epoch uint64) (*reprisev1.Job, model.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
-	past, err := g.lookUps.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
+	past, err := g.lookUps.catalog.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
 	if err = cmp.Or(err, past.err); (cluster.Damaged(err) || errors.Is(err, cluster.ErrArchiveDown)) && epoch == 0 {
 		return nil, 0, refuse(connect.CodeUnavailable, "this node has yet to hear of an epoch; retry the same request")
 	} else if cluster.Damaged(err) {
@@ -89,8 +89,10 @@ func (g *Gateway) findRequest(ctx context.Context, submit *journalpb.Submit, epo
 	return job, model.Time(past.time), err
 }
 
-// lookUps finds request ids in the catalog, which is usually on another node. Those of a burst share a question.
-type lookUps = gather.Gatherer[*journalpb.RequestName, lookedUp]
+// lookUps find request ids in the catalog and in the grid, which may be on other nodes. Those of a burst share a question.
+type lookUps struct {
+	catalog, grid gather.Gatherer[*journalpb.RequestName, lookedUp]
+}
 
 // lookedUp is the job that had a request id at some time, if any had.
 type lookedUp struct {
@@ -100,16 +102,24 @@ type lookedUp struct {
 }
 
 func (g *Gateway) newLookUps() *lookUps {
-	return &lookUps{Gap: time.Millisecond, Most: 256, Send: g.findRequests}
+	const gap, most = time.Millisecond, 256
+	l := new(lookUps)
+	l.catalog.Gap, l.catalog.Most, l.catalog.Send = gap, most, g.findRequests
+	l.grid.Gap, l.grid.Most, l.grid.Send = gap, most, g.findInGrid
+	return l
 }
 
-func (g *Gateway) findRequests(ctx context.Context, calls []*gather.Call[*journalpb.RequestName, lookedUp]) {
+func queryForRequests(calls []*gather.Call[*journalpb.RequestName, lookedUp]) *journalpb.Query {
 	names := new(journalpb.RequestNames)
 	for _, call := range calls {
 		names.Names = append(names.Names, call.Question)
 	}
+	return &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: names}}
+}
+
+func (g *Gateway) findRequests(ctx context.Context, calls []*gather.Call[*journalpb.RequestName, lookedUp]) {
 	atLeast := model.Epoch(max(g.uplink.Jobs.Epoch(), catalogSlack) - catalogSlack)
-	past, err := g.history.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_RequestIds{RequestIds: names}}, atLeast)
+	past, err := g.history.Catalog(ctx, queryForRequests(calls), atLeast)
 	// One request id that may be lost must not fail those that are known.
 	if cluster.Damaged(err) && len(calls) > 1 {
 		var asking sync.WaitGroup
@@ -119,6 +129,10 @@ func (g *Gateway) findRequests(ctx context.Context, calls []*gather.Call[*journa
 		asking.Wait()
 		return
 	}
+	answerRequests(calls, past, err)
+}
+
+func answerRequests(calls []*gather.Call[*journalpb.RequestName, lookedUp], past *journalpb.Answer, err error) {
 	jobs := map[uplink.JobKey]*reprisev1.Job{}
 	for _, job := range past.GetJobs() {
 		jobs[uplink.JobKey{Owner: job.Owner, Request: job.RequestId}] = job

@@ -77,7 +77,7 @@ func (g *Gateway) answerRunner(ctx context.Context, r *connect.Request[journalpb
 	if save {
 		// It has no author, or each heartbeat would leave a record.
 		control := &journalpb.Control{Kind: &journalpb.Control_Runner{Runner: report}}
-		if _, err := g.uplink.SaveControls(ctx, g.packControls(nil, []*journalpb.Control{control}), false); err != nil {
+		if _, err := g.uplink.SaveControls(ctx, g.packControls(nil, []*journalpb.Control{control})); err != nil {
 			return nil, err
 		}
 	}

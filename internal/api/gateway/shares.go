@@ -32,8 +32,6 @@ const (
 	lightTurns = 32
 	// So each call takes waryWeight of them, unless the latest answer was smaller than busyResponse, and came within waryAfter.
 	waryWeight, waryAfter = lightTurns / 2, 500 * time.Millisecond
-	// openControls of one researcher are the most that the control lane takes in an epoch.
-	openControls = 1024
 )
 
 // A cost says how a method draws on a share.
@@ -44,24 +42,21 @@ const (
 	paced cost = iota
 	// heavy ones have few turns.
 	heavy
-	// control calls wait for earlier ones, so that a burst does not fill the control lane's queue.
-	control
-	// free ones have limits of their own.
+	// free ones have limits of their own, and take turns at a lane's leader.
 	free
 )
 
 var costs = map[string]cost{
 	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "DescribeDevice": heavy, "Logs": heavy, "ExportTelemetry": heavy,
 	"ListShares": heavy, "SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy, "ReadReplies": heavy, "ReadMetric": heavy, "GetSource": heavy,
-	"Submit": control, "RetryArray": control, "ReleaseJob": control, "Cancel": control, "Finish": control, "Share": control, "AmendJob": control,
-	"Send": free, "ChangeJobs": free,
+	"Submit": free, "RetryArray": free, "ReleaseJob": free, "Cancel": free, "Finish": free, "Share": free, "AmendJob": free, "Send": free, "ChangeJobs": free,
 }
 
 type share struct {
 	pace *rate.Limiter
 	// Only the call that holds the gate waits for the pace. The rest would otherwise book it far ahead at their least weight.
-	gate, heavy, controls, replays *semaphore.Weighted
-	light                          *waryTurns
+	gate, heavy, replays *semaphore.Weighted
+	light                *waryTurns
 }
 
 // waryTurns are many while answers are small, and otherwise few.
@@ -101,8 +96,8 @@ func newShare() *share {
 	return &share{
 		pace: rate.NewLimiter(readWeightPerSecond, readBurst),
 		gate: semaphore.NewWeighted(1), light: newWaryTurns(),
-		heavy:    semaphore.NewWeighted(min(max(2, spareCores()), 4)),
-		controls: semaphore.NewWeighted(openControls), replays: semaphore.NewWeighted(max(1, spareCores()/2)),
+		heavy:   semaphore.NewWeighted(min(max(2, spareCores()), 4)),
+		replays: semaphore.NewWeighted(max(1, spareCores()/2)),
 	}
 }
 
@@ -112,6 +107,13 @@ func (s *share) enter(ctx context.Context) error {
 	}
 	defer s.gate.Release(1)
 	return awaitWeight(ctx, s.pace, callWeight)
+}
+
+func awaitWeight(ctx context.Context, pace *rate.Limiter, weight int) (err error) {
+	for ; weight > 0 && err == nil; weight -= pace.Burst() {
+		err = pace.WaitN(ctx, min(weight, pace.Burst()))
+	}
+	return err
 }
 
 // turn is one of a few. Once its lease has started, it ends by itself.
@@ -193,16 +195,8 @@ type shares struct{ door *door }
 func (i shares) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		s, cost := i.door.shareOf(ctx, req.Spec())
-		switch cost {
-		case free:
+		if s == nil {
 			return next(ctx, req)
-		case control:
-			if err := s.controls.Acquire(ctx, 1); err != nil {
-				return nil, err
-			}
-			defer s.controls.Release(1)
-			return next(ctx, req)
-		case paced, heavy:
 		}
 		return s.read(ctx, cost, req, next)
 	}

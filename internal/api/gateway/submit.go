@@ -63,8 +63,18 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	if err := g.nameSources(ctx, submit); err != nil {
 		return nil, err
 	}
-	if err := g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)-len(req.ItemsJson)+proto.Size(submit.Loan)+proto.Size(plan)); err != nil {
-		return nil, err
+	refusal := g.door.mayStart(access.CallerOf(ctx))
+	if refusal == nil {
+		refusal = g.door.spend(access.CallerOf(ctx), controls, 1, proto.Size(req)-len(req.ItemsJson)+proto.Size(submit.Loan)+proto.Size(plan))
+	}
+	var job *reprisev1.Job
+	if refusal != nil { // Nothing more is spent on it, unless it is a repeat.
+		if job, err = g.earlierJob(ctx, submit, newSince); job == nil {
+			job, err = g.unlessAccepted(ctx, submit, refusal)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	inForce := g.Rules()
 	p, err := g.programs.compile(ctx, inForce, req.Filename, req.Source)
@@ -75,7 +85,9 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	if err := firstInvalid(atMost("the size of the compiled program with its spec", proto.Size(submit), grid.MaxSubmit)); err != nil {
 		return nil, err
 	}
-	job, err := g.earlierJob(ctx, submit, newSince)
+	if job == nil {
+		job, err = g.earlierJob(ctx, submit, newSince)
+	}
 	if job == nil && err == nil {
 		err = cmp.Or(unusable, g.logins.checkSubmission(ctx, req.Spec))
 	}
@@ -145,16 +157,13 @@ func (g *Gateway) admitOnce(ctx context.Context, submit *journalpb.Submit, p *pr
 func (g *Gateway) admit(ctx context.Context, submit *journalpb.Submit) (*reprisev1.Job, error) {
 	pushed, stop := g.uplink.Jobs.Await(uplink.JobKey{Owner: submit.Owner, Request: submit.RequestId})
 	defer stop()
-	if err := g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: submit}}); err != nil {
-		// A busy lane cannot tell a new submission from the retry of one that was admitted.
-		if errors.Is(err, producer.ErrBusy) {
-			if job, _ := g.admitted(ctx, submit); job != nil { // otherwise the lane's refusal is the better error
-				return job, nil
-			}
-		}
+	saved, err := g.saveControls(ctx, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: submit}})
+	if errors.Is(err, producer.ErrBusy) { // A busy lane cannot tell a new submission from the retry of one that was admitted long ago.
+		return g.unlessAccepted(ctx, submit, g.door.heedForStarts(access.CallerOf(ctx), err))
+	} else if err != nil {
 		return nil, err
 	}
-	return g.effects.await(ctx, pushed, func(s uplink.State) bool { return s.Job.Reason != reprisev1.Reason_REASON_UNKNOWN_PROGRAM },
+	return g.effectsOf(saved).await(ctx, pushed, func(s uplink.State) bool { return s.Job.Reason != reprisev1.Reason_REASON_UNKNOWN_PROGRAM },
 		func(ctx context.Context) (*reprisev1.Job, error) { return g.admitted(ctx, submit) })
 }
 

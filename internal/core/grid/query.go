@@ -36,6 +36,12 @@ func (g *Grid) Query(q *journalpb.Query) *journalpb.Answer {
 		}
 	case *journalpb.Query_RequestId:
 		answer.Jobs = g.findRequest(v.name, kind.RequestId)
+	case *journalpb.Query_RequestIds:
+		for _, name := range kind.RequestIds.GetNames() {
+			if id, known := g.requests[keyOf(name.Owner, name.RequestId)]; known && q.Viewer == "" {
+				answer.Jobs = append(answer.Jobs, &reprisev1.Job{Id: uint64(id), Owner: name.Owner, RequestId: name.RequestId})
+			}
+		}
 	case *journalpb.Query_Jobs:
 		answer.Jobs = g.listJobs(v, kind.Jobs)
 	case *journalpb.Query_Devices:

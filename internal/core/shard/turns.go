@@ -37,6 +37,9 @@ func (t *turns) enqueue(sl *slot) {
 
 func (t *turns) waiting() bool { return t.passing.len()+t.light.len()+t.heavy.len() > 0 }
 
+// Rested reports whether a new cell would be the next to run, but for a slice of another's.
+func (t *turns) Rested() bool { return t.light.len() == 0 }
+
 // next picks a cell, or with nil, the checkpoints. They share the turns of the heavy cells, if they have work.
 func (t *turns) next(saving bool) *slot {
 	if t.passing.len() > 0 && (t.passed < passingTurns || t.light.len()+t.heavy.len() == 0 && !saving) {

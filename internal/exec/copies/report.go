@@ -58,6 +58,8 @@ type Status struct {
 	Coverage   *meshpb.Coverage
 	Wake       model.Time
 	Millicores int
+	// Rested is as in a Report.
+	Rested model.Epoch
 }
 
 // ReportDue reports whether Report would send something, were the copy complete through that epoch.
@@ -95,7 +97,7 @@ func (f *Subscriber) Report(status Status) {
 	f.leader(&meshpb.Report{
 		Shard: uint32(f.shard), Session: f.session, After: uint64(from), Through: uint64(r.sent), Oldest: uint64(r.oldest),
 		Digests: model.AppendDigests(nil, unsent[:model.DigestsThrough(unsent, r.sent)]...),
-		Wake:    int64(status.Wake), Millicores: uint32(status.Millicores), Coverage: status.Coverage,
+		Wake:    int64(status.Wake), Millicores: uint32(status.Millicores), Coverage: status.Coverage, Rested: uint64(status.Rested),
 	})
 }
 

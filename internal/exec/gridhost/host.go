@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -201,6 +202,9 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	h.pushMarkers()
 	if hadInputs {
 		h.toOwnLane(control.GridAt(seal.Epoch))
+		if !h.leading() && rules.Of(seal).PacesByTwoGrids() {
+			h.toLeader(&meshpb.Executed{Epoch: uint64(seal.Epoch)})
+		}
 	}
 	outcome := h.grid.Report()
 	h.pushSchedules(outcome.Schedules)

@@ -64,6 +64,8 @@ type shardCopy struct {
 
 	loadSince, busy time.Duration
 	millicores      int
+	// marked is the epoch of the latest marker, and rested the latest in which nothing light was left to run.
+	marked, rested model.Epoch
 }
 
 func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed *placedCopy, window *copies.Window,
@@ -157,6 +159,9 @@ func (c *shardCopy) flush() {
 		return
 	}
 	c.govern()
+	if !left && c.cells.Rested() {
+		c.rested = c.marked
+	}
 
 	if c.commands.due() {
 		c.sendCommands()
@@ -167,7 +172,9 @@ func (c *shardCopy) flush() {
 	if complete := c.complete(); c.subscriber.ReportDue(complete) {
 		c.tellManager()
 		c.telemetry.Flush(c.env)
-		c.subscriber.Report(copies.Status{Complete: complete, Coverage: c.outputs.coverage, Wake: c.cells.Wake(), Millicores: c.millicores})
+		c.subscriber.Report(copies.Status{
+			Complete: complete, Coverage: c.outputs.coverage, Wake: c.cells.Wake(), Millicores: c.millicores, Rested: c.rested,
+		})
 		c.subscriber.Upload(c.orders.uploader, complete)
 	}
 	if c.subscriber.Flush(); left && c.subscriber.HasRoom() {
@@ -236,6 +243,7 @@ func (c *shardCopy) RestoreStaged(state, outboxed stored.Bytes) (err error) {
 
 func (c *shardCopy) Advance(marker model.Seal, in *model.Input) error {
 	c.outbox.advance(marker)
+	c.marked = marker.Epoch
 	c.commands.markedAt, c.commands.freshAt = marker.Time, c.env.Uptime()
 	return c.cells.Push(in)
 }

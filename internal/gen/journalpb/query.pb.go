@@ -373,6 +373,7 @@ type Query_OwnersOf struct {
 
 type Query_RequestIds struct {
 	// For the catalog: the id, owner, request_id and reason of the jobs that have these request ids.
+	// Since semantics 6 a grid answers too, without the reason.
 	RequestIds *RequestNames `protobuf:"bytes,42,opt,name=request_ids,json=requestIds,proto3,oneof"`
 }
 

@@ -95,9 +95,7 @@ type Offer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Inputs []byte                 `protobuf:"bytes,2,opt,name=inputs,proto3" json:"inputs,omitempty"`
-	// A gateway's request whose caller has many others under way. If it has to wait, it lets those of other callers pass.
-	Yields bool `protobuf:"varint,3,opt,name=yields,proto3" json:"yields,omitempty"`
-	// With client messages: the researcher to whom their new sessions are charged.
+	// With client messages: the researcher in whose turn they go, and to whom their new sessions are charged.
 	Sender string `protobuf:"bytes,11,opt,name=sender,proto3" json:"sender,omitempty"`
 	// With a checkpoint's layout: the replicas that hold its packs. It is refused as invalid unless they are still a majority.
 	Holders       []uint32 `protobuf:"varint,10,rep,packed,name=holders,proto3" json:"holders,omitempty"`
@@ -149,13 +147,6 @@ func (x *Offer) GetInputs() []byte {
 	return nil
 }
 
-func (x *Offer) GetYields() bool {
-	if x != nil {
-		return x.Yields
-	}
-	return false
-}
-
 func (x *Offer) GetSender() string {
 	if x != nil {
 		return x.Sender
@@ -186,6 +177,7 @@ type OfferReply struct {
 	ForgottenCell uint64 `protobuf:"varint,20,opt,name=forgotten_cell,json=forgottenCell,proto3" json:"forgotten_cell,omitempty"`
 	ForgottenTime int64  `protobuf:"varint,21,opt,name=forgotten_time,json=forgottenTime,proto3" json:"forgotten_time,omitempty"`
 	// With STATUS_SAVED: the nanoseconds that the sender is to leave between its offers.
+	// With STATUS_BUSY: the offer's owner has too much waiting, and gets a turn for such an offer this often.
 	Gap int64 `protobuf:"varint,12,opt,name=gap,proto3" json:"gap,omitempty"`
 	// With STATUS_INVALID: only the results for this cell are refused. The sender may offer their numbers again without them.
 	RefusedCell uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
@@ -2085,14 +2077,13 @@ var File_reprise_mesh_v1_edge_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/types.proto\"y\n" +
+	"\x1areprise/mesh/v1/edge.proto\x12\x0freprise.mesh.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a!reprise/journal/v1/decision.proto\x1a\x1dreprise/journal/v1/lane.proto\x1a\x1ereprise/journal/v1/query.proto\x1a\x14reprise/v1/api.proto\x1a\x17reprise/v1/device.proto\x1a\x16reprise/v1/types.proto\"g\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
-	"\x06yields\x18\x03 \x01(\bR\x06yields\x12\x16\n" +
 	"\x06sender\x18\v \x01(\tR\x06sender\x12\x18\n" +
 	"\aholders\x18\n" +
-	" \x03(\rR\aholders\"\xf5\x04\n" +
+	" \x03(\rR\aholdersJ\x04\b\x03\x10\x04\"\xf5\x04\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +

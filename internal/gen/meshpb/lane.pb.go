@@ -687,7 +687,9 @@ type Report struct {
 	Wake       int64  `protobuf:"varint,7,opt,name=wake,proto3" json:"wake,omitempty"`
 	Millicores uint32 `protobuf:"varint,8,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	// Unset for the grid.
-	Coverage      *Coverage `protobuf:"bytes,20,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Coverage *Coverage `protobuf:"bytes,20,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The latest epoch in which no input or light cell was left waiting for the copy. Unset for the grid.
+	Rested        uint64 `protobuf:"varint,173,opt,name=rested,proto3" json:"rested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *Report) GetCoverage() *Coverage {
 		return x.Coverage
 	}
 	return nil
+}
+
+func (x *Report) GetRested() uint64 {
+	if x != nil {
+		return x.Rested
+	}
+	return 0
 }
 
 type ReportAck struct {
@@ -1554,7 +1563,9 @@ type LaneReport struct {
 	// Unset while the leader is too new to know.
 	Crew *Crew `protobuf:"bytes,44,opt,name=crew,proto3" json:"crew,omitempty"`
 	// The latest epoch that it has begun.
-	Epoch         uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// How long new work waits for its workers, in nanoseconds.
+	WorkersLag    int64 `protobuf:"varint,174,opt,name=workers_lag,json=workersLag,proto3" json:"workers_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1701,13 @@ func (x *LaneReport) GetCrew() *Crew {
 func (x *LaneReport) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LaneReport) GetWorkersLag() int64 {
+	if x != nil {
+		return x.WorkersLag
 	}
 	return 0
 }
@@ -1847,7 +1865,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\areports\x18\x02 \x03(\v2\x17.reprise.mesh.v1.ReportR\areports\"j\n" +
 	"\aAnswers\x12/\n" +
 	"\x06passed\x18\x01 \x03(\v2\x17.reprise.mesh.v1.PassedR\x06passed\x12.\n" +
-	"\x04acks\x18\x02 \x03(\v2\x1a.reprise.mesh.v1.ReportAckR\x04acks\"\x85\x02\n" +
+	"\x04acks\x18\x02 \x03(\v2\x1a.reprise.mesh.v1.ReportAckR\x04acks\"\x9e\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -1859,7 +1877,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18\b \x01(\rR\n" +
 	"millicores\x125\n" +
-	"\bcoverage\x18\x14 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\"w\n" +
+	"\bcoverage\x18\x14 \x01(\v2\x19.reprise.mesh.v1.CoverageR\bcoverage\x12\x17\n" +
+	"\x06rested\x18\xad\x01 \x01(\x04R\x06rested\"w\n" +
 	"\tReportAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
@@ -1923,7 +1942,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xf7\x03\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\x99\x04\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1943,7 +1962,9 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x12\x14\n" +
 	"\x05cells\x18+ \x01(\rR\x05cells\x12)\n" +
 	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\x12\x14\n" +
-	"\x05epoch\x182 \x01(\x04R\x05epoch\"\xbd\x01\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\x12 \n" +
+	"\vworkers_lag\x18\xae\x01 \x01(\x03R\n" +
+	"workersLag\"\xbd\x01\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +

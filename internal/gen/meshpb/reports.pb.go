@@ -119,6 +119,51 @@ func (x *SharedReport) GetReport() *LaneReport {
 	return nil
 }
 
+// From a grid host to the control lane's leader, after each epoch that had inputs: its grid has come this far. Since semantics 6.
+type Executed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Executed) Reset() {
+	*x = Executed{}
+	mi := &file_reprise_mesh_v1_reports_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Executed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Executed) ProtoMessage() {}
+
+func (x *Executed) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_reports_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Executed.ProtoReflect.Descriptor instead.
+func (*Executed) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_reports_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Executed) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_reprise_mesh_v1_reports_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_reports_proto_rawDesc = "" +
@@ -128,7 +173,9 @@ const file_reprise_mesh_v1_reports_proto_rawDesc = "" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\"[\n" +
 	"\fSharedReport\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x123\n" +
-	"\x06report\x18\x02 \x01(\v2\x1b.reprise.mesh.v1.LaneReportR\x06reportB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\x06report\x18\x02 \x01(\v2\x1b.reprise.mesh.v1.LaneReportR\x06report\" \n" +
+	"\bExecuted\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epochB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_reports_proto_rawDescOnce sync.Once
@@ -142,14 +189,15 @@ func file_reprise_mesh_v1_reports_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_reports_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_reports_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_reprise_mesh_v1_reports_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_reprise_mesh_v1_reports_proto_goTypes = []any{
 	(*ShareReports)(nil), // 0: reprise.mesh.v1.ShareReports
 	(*SharedReport)(nil), // 1: reprise.mesh.v1.SharedReport
-	(*LaneReport)(nil),   // 2: reprise.mesh.v1.LaneReport
+	(*Executed)(nil),     // 2: reprise.mesh.v1.Executed
+	(*LaneReport)(nil),   // 3: reprise.mesh.v1.LaneReport
 }
 var file_reprise_mesh_v1_reports_proto_depIdxs = []int32{
-	2, // 0: reprise.mesh.v1.SharedReport.report:type_name -> reprise.mesh.v1.LaneReport
+	3, // 0: reprise.mesh.v1.SharedReport.report:type_name -> reprise.mesh.v1.LaneReport
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -169,7 +217,7 @@ func file_reprise_mesh_v1_reports_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_reports_proto_rawDesc), len(file_reprise_mesh_v1_reports_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,12 +53,14 @@ type progress struct {
 	settled, final model.Epoch
 	// mebibytes are those of the cells.
 	mebibytes int64
+	// lag is that of the workers, in whole epochs.
+	lag time.Duration
 }
 
 func newDataDuties(l *Lane, offers actor.Env, writer *logbook.Writer) *dataDuties {
 	d := &dataDuties{
 		env: l.env, log: l.log, writer: writer, view: l.config.View, answers: answers{env: l.env, lane: l.log.Lane},
-		desk: admission.New(offers, l.log, writer, admission.Open{}, 0), verifier: verify.New(l.log, writer),
+		desk: admission.New(offers, l.log, writer, nil, 0), verifier: verify.New(l.log, writer),
 	}
 	d.markers = newMarkerSources(l.log, writer, d.desk)
 	d.anteroom = anteroom{env: l.env, log: l.log, writer: writer, admit: d.takeVouch}
@@ -110,6 +112,7 @@ func (d *dataDuties) takeAccount(worker model.NodeID, m *meshpb.Account) {
 	for _, report := range m.Reports {
 		if ack := d.verifier.Take(worker, report, d.outvoted); ack != nil {
 			d.answers.acknowledge(worker, ack)
+			d.desk.HearCopy(worker, report)
 			d.outlet.gate.Cover(worker, report.Shard, report.Coverage)
 		}
 	}
@@ -157,6 +160,7 @@ func (d *dataDuties) Flush() (wakeAt time.Duration) {
 		digests.DeliveredEpoch = uint64(d.outlet.delivered)
 		d.writer.Record(model.KindDigests, digests)
 	}
+	d.desk.Pace(d.log.Raft.Committed(), d.desk.WorkersLag())
 	d.anteroom.flush()
 	d.outlet.flush()
 	wakeAt = d.answers.flush(d.outlet.gate, &d.crew.Placement.Workers)
@@ -184,7 +188,10 @@ func (d *dataDuties) Causes() []string {
 
 func (d *dataDuties) progress() progress {
 	books := d.log.Ledger
-	return progress{d.crew.WakeSoon || d.writer.Busy(), min(books.Verified, d.crew.Settled()), min(books.Verified, books.Seal.Settled), d.crew.Placement.Bytes() >> 20}
+	return progress{
+		d.crew.WakeSoon || d.writer.Busy(), min(books.Verified, d.crew.Settled()), min(books.Verified, books.Seal.Settled), d.crew.Placement.Bytes() >> 20,
+		d.desk.WorkersLag().Truncate(logbook.DefaultEpoch),
+	}
 }
 
 func (d *dataDuties) report() {
@@ -195,6 +202,7 @@ func (d *dataDuties) report() {
 		CellBytes: uint64(d.crew.Placement.Bytes()), InputsSinceCheckpoint: d.work.since(d.log.Ledger.CheckpointTime, d.log.Ledger.Inputs+d.log.Ledger.Crossings),
 		Epoch: uint64(d.log.Ledger.Seal.Epoch), ShorthandedMillicores: uint32(d.crew.ShorthandedMillicores),
 		Bytes: d.log.Ledger.Bytes, Millicores: uint32(d.crew.Millicores), Cells: uint32(d.crew.Placement.Cells()), Crew: d.crew.Roll(),
+		WorkersLag: int64(d.desk.WorkersLag()),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.log.Ledger.Balance(epoch))

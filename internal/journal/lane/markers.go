@@ -175,7 +175,7 @@ func (s *markerSources) takeEntry(entry []byte) error {
 		s.writer.KeepBusy()
 	}
 	if begins {
-		s.desk.BeginEpoch(marker, entry, 0)
+		s.desk.BeginEpoch(marker, entry)
 	} else {
 		s.desk.ContinueEpoch(entry)
 	}

@@ -190,7 +190,7 @@ func (p *Producer) enqueue(s *stream, inputs []byte, o offer) {
 	p.lastID++
 	o.msg = &meshpb.Offer{Id: p.lastID, Inputs: inputs}
 	if o.request != nil {
-		o.msg.Yields, o.msg.Sender = o.request.Yields, o.request.Sender
+		o.msg.Sender = o.request.Sender
 	}
 	s.offers = append(s.offers, o)
 }

@@ -20,7 +20,7 @@ func (p *Producer) dropResults(s *stream, cell model.CellID) {
 			kept = in.Append(kept)
 		}
 		p.buffered += len(kept) - len(o.msg.Inputs)
-		o.msg, o.over = &meshpb.Offer{Id: o.msg.Id, Inputs: kept, Yields: o.msg.Yields, Sender: o.msg.Sender}, len(kept) == 0
+		o.msg, o.over = &meshpb.Offer{Id: o.msg.Id, Inputs: kept, Sender: o.msg.Sender}, len(kept) == 0
 	}
 	s.refused = true
 }

@@ -19,6 +19,8 @@ const (
 	Vouched = Patience / 2
 	// LongestWait bounds a request to a lane that is slow but making progress.
 	LongestWait = 10 * time.Second
+	// RetryAfter a BusyError, half of what its owner had waiting has had its turn.
+	RetryAfter = 250 * time.Millisecond
 )
 
 // The ways in which a request fails. After any of them, its inputs may yet be saved.
@@ -34,6 +36,16 @@ type NoRoomError string
 
 func (e NoRoomError) Error() string { return "the cluster has no room for another job: " + string(e) }
 func (NoRoomError) Unwrap() error   { return ErrBusy }
+
+// BusyError says that the request's owner has too much waiting for its turn. Nothing of it was saved. It matches ErrBusy.
+type BusyError struct {
+	Detail string
+	// The owner's line has room again after RetryAfter, and then takes one such request in each RetryGap.
+	RetryGap time.Duration
+}
+
+func (e BusyError) Error() string { return e.Detail }
+func (BusyError) Unwrap() error   { return ErrBusy }
 
 // BacklogError has the number of the first message that was refused, for each cell with a backlog.
 // All other inputs of the request are saved. It matches ErrBusy.
@@ -60,9 +72,7 @@ type Request struct {
 	Lane model.LaneID
 	// Inputs are packed, and not empty.
 	Inputs []byte
-	// Yields lets other requests pass it, if the lane has no room for all at once.
-	Yields bool
-	// Sender is the researcher to whom new sessions are charged.
+	// Sender is the researcher in whose turn messages go, and to whom new sessions are charged.
 	Sender string
 	// Longest, if set, replaces LongestWait.
 	Longest time.Duration
@@ -93,6 +103,8 @@ func (r *Request) refusal(reply *meshpb.OfferReply) error {
 	case meshpb.OfferReply_STATUS_BUSY:
 		if reply.NoRoom {
 			return NoRoomError(reply.Detail)
+		} else if reply.Gap > 0 {
+			return BusyError{reply.Detail, time.Duration(reply.Gap)}
 		}
 		return fmt.Errorf("%w in lane %d (%s)", ErrBusy, r.Lane, reply.Detail)
 	default:

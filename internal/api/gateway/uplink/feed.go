@@ -90,6 +90,13 @@ func (f *Feed) Now() time.Time {
 	return f.sealed.Add(time.Since(f.advanced))
 }
 
+// Awaits reports whether the feed is on its way to an epoch: it has yet to reach it, and has moved within that time.
+func (f *Feed) Awaits(epoch model.Epoch, within time.Duration) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.epoch < uint64(epoch) && time.Since(f.advanced) < within
+}
+
 // Stalled returns an error if epochs have stopped coming, so that streams can move to another node.
 func (f *Feed) Stalled() error {
 	f.mu.Lock()

@@ -21,9 +21,8 @@ type Saving struct {
 
 // Terms are what a caller may choose about an offer.
 type Terms struct {
-	// Sender, Yields and Longest are as in a producer.Request.
+	// Sender and Longest are as in a producer.Request.
 	Sender  string
-	Yields  bool
 	Longest time.Duration
 	// Judge, if set, is given each lane's outcome within Wait, which goes on if it returns nil.
 	Judge func(model.LaneID, error) error
@@ -55,7 +54,7 @@ func (u *Uplink) OfferOn(terms Terms, inputs map[model.LaneID][]byte) *Saving {
 	s := &Saving{node: u.node, results: make(chan result, len(inputs)), judge: terms.Judge}
 	wanted := func() bool { return !s.unwanted.Load() }
 	for lane, packed := range inputs {
-		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Sender: terms.Sender, Yields: terms.Yields, Longest: terms.Longest}
+		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Sender: terms.Sender, Longest: terms.Longest}
 		request.Done = func(epoch model.Epoch, err error) {
 			if lane != model.ControlLane {
 				u.departures.ended()
@@ -95,11 +94,10 @@ func (s *Saving) Wait(ctx context.Context) (all Saved, _ error) {
 	return all, nil
 }
 
-// SaveControls is Offer and Wait for the control lane. It returns an epoch that no input is later than. See producer.Request for yields.
-func (u *Uplink) SaveControls(ctx context.Context, packed []byte, yields bool) (model.Epoch, error) {
+// SaveControls is Offer and Wait for the control lane.
+func (u *Uplink) SaveControls(ctx context.Context, packed []byte) (Saved, error) {
 	if err := ctx.Err(); err != nil {
-		return 0, err
+		return Saved{}, err
 	}
-	saved, err := u.OfferOn(Terms{Yields: yields}, map[model.LaneID][]byte{model.ControlLane: packed}).Wait(ctx)
-	return saved.Last, err
+	return u.Offer(map[model.LaneID][]byte{model.ControlLane: packed}).Wait(ctx)
 }

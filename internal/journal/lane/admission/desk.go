@@ -1,14 +1,16 @@
-// Package admission decides which offered inputs enter a lane, and when. It drops retries, refuses what is
-// malformed or out of turn, and holds what must wait for its epoch or for the grid to have time.
+// Package admission decides which offered inputs enter a lane, and when. It drops retries, refuses what is malformed or out of turn,
+// holds what must wait for its epoch, and serves owners in turn at the pace at which their work is finished. None of that is journaled.
 package admission
 
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ceilings"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
@@ -16,22 +18,19 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-const (
-	// maxHeldBytes may wait for an epoch before offers are refused as busy.
-	maxHeldBytes = 64 << 20
-	// holdFor is how long an offer waits for its epoch. Its sender offers it again.
-	holdFor = 2 * time.Second
-)
-
 // Desk answers a lane's offers for one term.
 type Desk struct {
 	env    actor.Env
 	log    *logbook.Log
 	writer *logbook.Writer
-	policy Policy
+	room   Room
+	epoch  time.Duration
 
-	held    heldOffers
-	work    gridWork
+	// An offer waits in early for its epoch, and then for its turn.
+	early   queue
+	turns   [classes]turns
+	waiting waiting
+	workers workersLag
 	reserve reserve
 	clock   clock
 
@@ -39,26 +38,21 @@ type Desk struct {
 	Backlogs ceilings.Backlogs
 }
 
-// Policy has a say in which jobs may start. Each method returns a refusal without its id, or nil.
-type Policy interface {
-	// Screen sees each offer as it comes.
-	Screen(from model.NodeID, inputs []byte) *meshpb.OfferReply
-	// Charge sees a client's request once its turn has come.
-	Charge(inputs []byte) *meshpb.OfferReply
+// Room says which jobs there is memory for. A data lane has none.
+type Room interface {
+	// Refusal returns one without its id, or nil.
+	Refusal(*journalpb.Submit) *meshpb.OfferReply
+	// Charge comes just before a submission is admitted.
+	Charge(*journalpb.Submit)
 }
 
-// Open is the Policy of a data lane, which starts no jobs.
-type Open struct{}
-
-// Screen implements Policy.
-func (Open) Screen(model.NodeID, []byte) *meshpb.OfferReply { return nil }
-
-// Charge implements Policy.
-func (Open) Charge([]byte) *meshpb.OfferReply { return nil }
-
 // New returns a desk that answers through env. A busy epoch of the control lane lasts that long.
-func New(env actor.Env, log *logbook.Log, writer *logbook.Writer, policy Policy, epoch time.Duration) *Desk {
-	return &Desk{env: env, log: log, writer: writer, policy: policy, work: gridWork{scale: int(max(epoch/logbook.DefaultEpoch, 1))}}
+func New(env actor.Env, log *logbook.Log, writer *logbook.Writer, room Room, epoch time.Duration) *Desk {
+	d := &Desk{env: env, log: log, writer: writer, room: room, epoch: cmp.Or(epoch, logbook.DefaultEpoch), waiting: newWaiting()}
+	for c, t := range terms {
+		d.turns[c].window = window{size: firstWindows * t.least, least: t.least}
+	}
+	return d
 }
 
 // Receive handles msg and returns true if it is the desk's.
@@ -84,27 +78,27 @@ func (d *Desk) Receive(from actor.Addr, msg any) bool {
 
 // Tick is called every logbook.TickEvery.
 func (d *Desk) Tick() {
-	d.held.expire(d.env.Uptime())
+	d.expire(d.env.Uptime())
+	d.workers.news = true // Some words may have lapsed.
 	d.askCancelling()
 	if d.clock.givesUp(d.env.Uptime()) {
-		d.retryHeld()
+		d.retryEarly()
 	}
 }
 
 // BeginEpoch proposes a seal, or a marker with its decisions, and the offers that have waited for it.
-// In the control lane, gridAt is the epoch that the node's grid has executed.
-func (d *Desk) BeginEpoch(seal model.Seal, packed []byte, gridAt model.Epoch) {
+func (d *Desk) BeginEpoch(seal model.Seal, packed []byte) {
 	d.writer.BeginEpoch(seal, packed)
-	d.work.beginEpoch(seal.Epoch, gridAt)
+	d.workers.beginEpoch(seal.Epoch, d.env.Uptime())
 	d.clock = clock{setAt: d.env.Uptime()}
-	d.retryHeld()
+	d.retryEarly()
 	d.writer.Propose()
 }
 
 // ContinueEpoch proposes a piece of decisions after the first.
 func (d *Desk) ContinueEpoch(piece []byte) {
 	d.writer.ContinueEpoch(piece)
-	d.retryHeld()
+	d.retryEarly()
 }
 
 // Unanswered yields the sender and id of each offer that waits, for its commit or its turn.
@@ -114,131 +108,113 @@ func (d *Desk) Unanswered(yield func(actor.Addr, uint64) bool) {
 			return
 		}
 	}
-	for _, h := range d.held.offers {
-		if !yield(h.from, h.offer.Id) {
-			return
-		}
+	queues := []*queue{&d.early}
+	for c := range d.turns {
+		queues = append(queues, &d.turns[c].queue)
 	}
-}
-
-// heldOffers wait for their causal epoch, or for the grid to have time.
-type heldOffers struct {
-	offers []heldOffer
-	bytes  int
-	// ordered are the senders whose later offers must wait behind these.
-	ordered []actor.Addr
-	// unordered names the others' offers. Their inputs may have no numbers, so each repeat would be admitted too.
-	unordered map[offerName]bool
-}
-
-type offerName struct {
-	from actor.Addr
-	id   uint64
-}
-
-type heldOffer struct {
-	from    actor.Addr
-	offer   *meshpb.Offer
-	epoch   model.Epoch
-	expires time.Duration
-	queue   queue
-	// named says that it is among the unordered.
-	named bool
-}
-
-func (h *heldOffers) expire(now time.Duration) {
-	h.offers = slices.DeleteFunc(h.offers, func(held heldOffer) bool {
-		if now > held.expires {
-			h.bytes -= len(held.offer.Inputs)
-			delete(h.unordered, offerName{held.from, held.offer.Id})
-		}
-		return now > held.expires
-	})
-	h.ordered = slices.DeleteFunc(h.ordered, func(from actor.Addr) bool {
-		return !slices.ContainsFunc(h.offers, func(held heldOffer) bool { return held.from == from })
-	})
-}
-
-func (d *Desk) offered(from actor.Addr, offer *meshpb.Offer) {
-	if d.held.unordered[offerName{from, offer.Id}] {
-		return
-	}
-	refuse := func(status meshpb.OfferReply_Status, detail string) {
-		d.env.Send(from, &meshpb.OfferReply{Id: offer.Id, Status: status, Detail: detail})
-	}
-	epoch, err := d.inspect(from.Node, offer.Inputs)
-	switch {
-	case err != nil:
-		refuse(meshpb.OfferReply_STATUS_INVALID, err.Error())
-	case !d.log.Raft.Writable() && !d.mayUseReserve(offer.Inputs):
-		refuse(meshpb.OfferReply_STATUS_BUSY, "the journal's disks are full or failing; free some space. Jobs can still be cancelled")
-	case d.writer.Swamped() || d.held.bytes > maxHeldBytes && (d.log.Lane == model.ControlLane || epoch > d.writer.Epoch || !d.writer.Admitting() || slices.Contains(d.held.ordered, from)):
-		refuse(meshpb.OfferReply_STATUS_BUSY, fmt.Sprintf("lane %d is taking inputs as fast as it can", d.log.Lane))
-	default:
-		if d.refuses(from, offer, d.policy.Screen(from.Node, offer.Inputs)) {
-			return
-		}
-		d.announceCancel(offer.Inputs)
-		d.awaitMarker(offer.Inputs)
-		d.admitOrHold(heldOffer{from: from, offer: offer, epoch: epoch, queue: d.queueOf(from, offer.Inputs), expires: d.env.Uptime() + holdFor})
-	}
-}
-
-// refuses sends the policy's refusal, if there is one.
-func (d *Desk) refuses(from actor.Addr, offer *meshpb.Offer, refusal *meshpb.OfferReply) bool {
-	if refusal != nil {
-		refusal.Id = offer.Id
-		d.env.Send(from, refusal)
-	}
-	return refusal != nil
-}
-
-func (d *Desk) admitOrHold(h heldOffer) {
-	// A gateway's offers belong to different clients, so they do not queue behind each other.
-	_, ofLane := h.from.Port.Lane()
-	ordered := ofLane || h.from.Node.Role() != model.Journal
-	if h.epoch <= d.writer.Epoch && d.writer.Admitting() && !d.clock.awaited() && (!ordered || !slices.Contains(d.held.ordered, h.from)) && !d.spent(h.queue, h.offer.Inputs) {
-		delete(d.held.unordered, offerName{h.from, h.offer.Id})
-		if h.queue == requests && d.refuses(h.from, h.offer, d.policy.Charge(h.offer.Inputs)) {
-			return
-		}
-		rest := d.admit(h.from, h.offer, h.queue)
-		if len(rest) == 0 {
-			return
-		}
-		h.offer = &meshpb.Offer{Id: h.offer.Id, Inputs: rest}
-	}
-	if !ordered && !h.named && h.offer.Id != 0 {
-		if d.held.unordered == nil {
-			d.held.unordered = map[offerName]bool{}
-		}
-		d.held.unordered[offerName{h.from, h.offer.Id}], h.named = true, true
-	}
-	d.held.offers, d.held.bytes = append(d.held.offers, h), d.held.bytes+len(h.offer.Inputs)
-	if ordered && !slices.Contains(d.held.ordered, h.from) {
-		d.held.ordered = append(d.held.ordered, h.from)
-	}
-}
-
-func (d *Desk) retryHeld() {
-	waiting := d.held.offers
-	d.held = heldOffers{offers: make([]heldOffer, 0, len(waiting)), unordered: d.held.unordered}
-	for _, yields := range [...]bool{false, true} {
-		for _, h := range waiting {
-			if h.offer.Yields == yields {
-				d.admitOrHold(h)
+	for _, q := range queues {
+		for _, l := range q.ranks {
+			for _, o := range l.offers {
+				for _, name := range append([]offerName{o.offerName}, o.repeats...) {
+					if !yield(name.from, name.id) {
+						return
+					}
+				}
 			}
 		}
 	}
 }
 
-// admit returns the crossings that the epoch has no room for. The offer is answered once there are none.
-func (d *Desk) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []byte) {
-	active, repeated, rest := false, false, offer.Inputs
+func (d *Desk) send(to actor.Addr, reply proto.Message) { d.env.Send(to, reply) }
+
+func (d *Desk) admitting() bool { return d.writer.Admitting() && !d.clock.awaited() }
+
+func (d *Desk) offered(from actor.Addr, m *meshpb.Offer) {
+	// Its inputs may have no numbers, so a second copy would be admitted too.
+	if d.waiting.names[offerName{from, m.Id}] {
+		return
+	}
+	o := &offer{offerName: offerName{from, m.Id}, inputs: m.Inputs, bytes: len(m.Inputs), sender: m.Sender}
+	var err error
+	switch o.epoch, err = d.inspect(from.Node, o.inputs); {
+	case err != nil:
+		o.answer(d.send, &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_INVALID, Detail: err.Error()})
+	case !d.log.Raft.Writable() && !d.mayUseReserve(o.inputs):
+		o.answer(d.send, &meshpb.OfferReply{
+			Status: meshpb.OfferReply_STATUS_BUSY, Detail: "the journal's disks are full or failing; free some space. Jobs can still be cancelled",
+		})
+	case d.writer.Swamped():
+		d.refuseBusy(o)
+	default:
+		d.accept(o)
+	}
+}
+
+// accept takes an offer that is in order.
+func (d *Desk) accept(o *offer) {
+	if o.classify(d.log.Lane); o.class == starts && (d.recall(o) || d.join(o) || d.lacksRoom(o)) {
+		return
+	}
+	if o.turn.cancels {
+		d.announceCancel()
+	}
+	if d.awaitMarker(o.inputs); !d.awaitEpoch(o) {
+		d.takeTurn(o)
+	}
+}
+
+// lacksRoom refuses an offer whose first job has to wait for memory.
+func (d *Desk) lacksRoom(o *offer) bool {
+	refusal := d.room.Refusal(o.submissions[0])
+	if refusal != nil {
+		o.answer(d.send, refusal)
+	}
+	return refusal != nil
+}
+
+// admit puts an offer's inputs in the lane, and returns how much work they are. It answers the offer unless some crossings are left, which the window has no room for.
+func (d *Desk) admit(o *offer, passing bool) (work int, whole bool) {
+	position, w := d.position(), &d.turns[o.class].window
+	if o.class == starts {
+		if d.lacksRoom(o) { // The room may have gone while it waited.
+			return 0, true
+		}
+		for _, s := range o.submissions {
+			d.room.Charge(s)
+		}
+		if o.request != (requestName{}) {
+			d.waiting.started[0][o.request] = model.Epoch(position)
+		}
+	}
+	most := d.turnsLeft(o.class)
+	if passing {
+		most = w.size - w.passing
+	}
+	work, reply := d.admitInputs(o, most)
+	if o.class == starts || o.class == changes {
+		work = o.work
+	}
+	w.add(position, work, passing, d.env.Uptime())
+	if reply == nil {
+		return work, false
+	}
+	if reply.Status == meshpb.OfferReply_STATUS_SAVED || reply.Status == meshpb.OfferReply_STATUS_BACKLOG {
+		o.answer(d.writer.AnswerOnCommit, reply)
+	} else {
+		o.answer(d.send, reply)
+	}
+	o.inputs, o.submissions = nil, nil // Its queue may point to it a little longer.
+	return work, true
+}
+
+// admitInputs returns no reply if it stops at the most work. Only an offer of crossings is parted.
+func (d *Desk) admitInputs(o *offer, most int) (work int, _ *meshpb.OfferReply) {
+	active, repeated, rest := false, false, o.inputs
 	var backlogged map[uint64]uint64
-	for in, packed := range model.Inputs(offer.Inputs) {
-		if queue == crossings && d.spent(queue, rest) {
-			return rest
+	for in, packed := range model.Inputs(o.inputs) {
+		if o.class == crossings && work >= most {
+			o.inputs = rest
+			return work, nil
 		}
 		rest = rest[len(packed):]
 		verdict := d.writer.Streams.Judge(in)
@@ -249,54 +225,59 @@ func (d *Desk) admit(from actor.Addr, offer *meshpb.Offer, queue queue) (rest []
 			backlogged[uint64(in.Cell)] = min(cmp.Or(backlogged[uint64(in.Cell)], in.Seq), in.Seq)
 			continue
 		}
-		switch verdict {
-		case ledger.Duplicate:
+		if verdict == ledger.Duplicate {
 			repeated = true
 			continue
-		case ledger.Gap:
-			d.env.Send(from, &meshpb.OfferReply{
-				Id: offer.Id, Status: meshpb.OfferReply_STATUS_GAP,
-				Detail: fmt.Sprintf("input %d for %s came before the one that it follows", in.Seq, in.Cell),
-			})
-			return nil
-		case ledger.Forgotten:
-			epoch, before := d.writer.Streams.Horizon(in.Cell)
-			d.env.Send(from, &meshpb.OfferReply{
-				Id: offer.Id, Status: meshpb.OfferReply_STATUS_FORGOTTEN, Epoch: uint64(epoch), ForgottenCell: uint64(in.Cell), ForgottenTime: int64(before),
-			})
-			return nil
-		case ledger.Foreign:
-			d.env.Send(from, &meshpb.OfferReply{
-				Id: offer.Id, Status: meshpb.OfferReply_STATUS_INVALID, Detail: fmt.Sprintf("%s never had a window for %s", from.Node, in.Cell),
-				RefusedCell: uint64(in.Cell),
-			})
-			return nil
-		case ledger.Next:
-			if !d.writer.Streams.HasRoom(in, offer.Sender) {
-				d.env.Send(from, &meshpb.OfferReply{
-					Id: offer.Id, Status: meshpb.OfferReply_STATUS_BUSY,
-					Detail: fmt.Sprintf("you or job %d have had too many new sessions in ten minutes; keep one session for many messages", in.Cell.Job()),
-				})
-				return nil
-			}
+		} else if refusal := d.refusalOf(o, in, verdict); refusal != nil {
+			return work, refusal
 		}
 		if in.Kind.ForMachines() && !active {
 			active = true
 			d.writer.KeepBusy()
 		}
-		d.work.take(queue, in)
+		work += o.class.weigh(in)
 		d.writer.Admit(in, packed)
 	}
 	epoch := d.writer.Epoch
 	if d.log.Lane == model.ControlLane {
 		epoch++
 	}
-	reply := &meshpb.OfferReply{Id: offer.Id, Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(from)), Backlogged: backlogged}
+	reply := &meshpb.OfferReply{Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(o.from)), Backlogged: backlogged}
 	if backlogged != nil {
 		reply.Status = meshpb.OfferReply_STATUS_BACKLOG
 	}
-	d.writer.AnswerOnCommit(from, reply)
+	return work, reply
+}
+
+// refusalOf returns nil for an input that its stream can take.
+func (d *Desk) refusalOf(o *offer, in *model.Input, verdict ledger.Verdict) *meshpb.OfferReply {
+	switch {
+	case verdict == ledger.Gap:
+		return &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_GAP, Detail: fmt.Sprintf("input %d for %s came before the one that it follows", in.Seq, in.Cell)}
+	case verdict == ledger.Forgotten:
+		epoch, before := d.writer.Streams.Horizon(in.Cell)
+		return &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_FORGOTTEN, Epoch: uint64(epoch), ForgottenCell: uint64(in.Cell), ForgottenTime: int64(before)}
+	case verdict == ledger.Foreign:
+		return &meshpb.OfferReply{
+			Status: meshpb.OfferReply_STATUS_INVALID, Detail: fmt.Sprintf("%s never had a window for %s", o.from.Node, in.Cell), RefusedCell: uint64(in.Cell),
+		}
+	case verdict == ledger.Next && !d.writer.Streams.HasRoom(in, o.sender):
+		return &meshpb.OfferReply{
+			Status: meshpb.OfferReply_STATUS_BUSY,
+			Detail: fmt.Sprintf("you or job %d have had too many new sessions in ten minutes; keep one session for many messages", in.Cell.Job()),
+		}
+	}
 	return nil
+}
+
+// hasAll reports whether every input of an offer is in the lane already.
+func (d *Desk) hasAll(o *offer) bool {
+	for in := range model.Inputs(o.inputs) {
+		if d.writer.Streams.Judge(in) != ledger.Duplicate {
+			return false
+		}
+	}
+	return true
 }
 
 // exceedsRation reports whether an input is a client's message to a cell with a backlog, and is one too many or follows one that was.

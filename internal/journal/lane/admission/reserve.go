@@ -87,11 +87,8 @@ func (d *Desk) mayUseReserve(inputs []byte) bool {
 }
 
 // announceCancel tells every lane, since any may be full while this one is not.
-func (d *Desk) announceCancel(inputs []byte) {
-	var in model.Input
-	if d.log.Lane != model.ControlLane || d.env.Uptime() < d.reserve.announceAt {
-		return
-	} else if _, err := in.Read(inputs); err != nil || !isCancel(&in) {
+func (d *Desk) announceCancel() {
+	if d.env.Uptime() < d.reserve.announceAt {
 		return
 	}
 	d.reserve.announceAt = d.env.Uptime() + announceGap

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/platform/fair"
@@ -78,7 +79,7 @@ type knownProgram struct {
 
 // price returns what a submission would be charged.
 func (in *intake) price(s *journalpb.Submit) charge {
-	parts, shards := int(min(max(1, s.Spec.GetParts()), model.MaxParts)), model.ShardsPerLane*in.lanes
+	parts, shards := admission.Parts(s), model.ShardsPerLane*in.lanes
 	// One that comes with its program may find the grid unable to keep that, so that every part gets its own.
 	program, copies := proto.Size(s.Program), parts
 	if s.Program == nil {
@@ -116,7 +117,7 @@ func (in *intake) charge(s *journalpb.Submit) {
 	if s.Program != nil {
 		known.bytes = proto.Size(s.Program)
 	} else {
-		known.brought += int(min(max(1, s.Spec.GetParts()), model.MaxParts))
+		known.brought += admission.Parts(s)
 	}
 }
 

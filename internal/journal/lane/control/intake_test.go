@@ -26,8 +26,11 @@ func smallLeader() (*Leader, *actortest.Env) {
 }
 
 func refusal(c *Leader, s *journalpb.Submit) *meshpb.OfferReply {
-	in := model.Input{Kind: model.KindControl, Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Submit{Submit: s}})}
-	return c.intake.Charge(in.Append(nil))
+	refusal := c.intake.Refusal(s)
+	if refusal == nil {
+		c.intake.charge(s)
+	}
+	return refusal
 }
 
 func takes(c *Leader, s *journalpb.Submit) bool { return refusal(c, s) == nil }

@@ -56,6 +56,7 @@ type Leader struct {
 	staff     staff
 	spreading spreading
 	intake    intake
+	pace      pace
 	// removalsTold says that the grid has been told of removed agents in this term.
 	removalsTold bool
 	finalizing   *finalizing
@@ -104,6 +105,8 @@ func (c *Leader) receiveFromJournal(from actor.Addr, msg any) {
 		if ack := c.verifier.Take(from.Node, m, c.outvoted); ack != nil {
 			c.env.Send(from, ack)
 		}
+	case *meshpb.Executed:
+		c.pace.hear(from.Node, model.Epoch(m.Epoch))
 	case *journalpb.Overload:
 		c.journalCeilings(from.Node, m)
 	case clock.FirstWindow:
@@ -138,6 +141,7 @@ func (c *Leader) Flush() (wakeAt time.Duration) {
 	}
 	c.extendChain()
 	c.sealIfDue()
+	c.desk.Pace(uint64(c.executed()), c.workersLag())
 	return 0
 }
 

@@ -3,12 +3,8 @@ package control
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -44,34 +40,25 @@ func (in *intake) tick(drained []uint32) {
 	in.rushes.tick(usable.Cores(in.lanes), in.log.Env.Uptime())
 }
 
-// Screen implements admission.Policy.
-func (in *intake) Screen(from model.NodeID, inputs []byte) *meshpb.OfferReply {
-	submit := submissionIn(inputs)
-	if submit == nil {
-		return nil
-	}
+// Refusal implements admission.Room.
+func (in *intake) Refusal(s *journalpb.Submit) *meshpb.OfferReply {
 	if in.standby.congested {
 		return &meshpb.OfferReply{
 			Status: meshpb.OfferReply_STATUS_BUSY,
 			Detail: "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing",
 		}
 	}
-	if reason := in.noRoomToStart(submit); reason != "" {
-		return noRoom(reason)
+	if reason := in.noRoomToStart(s); reason != "" {
+		return &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: reason}
 	}
-	in.noteRushes(from, inputs)
 	return nil
 }
 
-// Charge implements admission.Policy. The room may have gone while the offer was held.
-func (in *intake) Charge(inputs []byte) *meshpb.OfferReply {
-	for submit := range submissions(inputs) {
-		if reason := in.noRoomToStart(submit); reason != "" {
-			return noRoom(reason)
-		}
-		in.charge(submit)
+// Charge implements admission.Room.
+func (in *intake) Charge(s *journalpb.Submit) {
+	if in.charge(s); in.rushes.begins(s, in.log.Env.Uptime()) {
+		tellGrid(in.log, in.writer, &journalpb.Control{Kind: &journalpb.Control_Overload{Overload: &journalpb.Overload{Owners: []string{s.Owner}}}})
 	}
-	return nil
 }
 
 // Starters goes from the grid host to its own replica, with the owners for whom the grid may start jobs by itself.
@@ -82,28 +69,6 @@ func (in *intake) full(owners Starters) []string {
 	return slices.DeleteFunc(owners, func(owner string) bool {
 		return !in.standby.congested && in.noRoomToStart(&journalpb.Submit{Owner: owner}) == ""
 	})
-}
-
-func noRoom(reason string) *meshpb.OfferReply {
-	return &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true, Detail: reason}
-}
-
-func submissions(inputs []byte) iter.Seq[*journalpb.Submit] {
-	return func(yield func(*journalpb.Submit) bool) {
-		for in := range model.Inputs(inputs) {
-			var control journalpb.Control
-			if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetSubmit() != nil && !yield(control.GetSubmit()) {
-				return
-			}
-		}
-	}
-}
-
-func submissionIn(inputs []byte) *journalpb.Submit {
-	for first := range submissions(inputs) {
-		return first
-	}
-	return nil
 }
 
 func (in *intake) noRoomToStart(s *journalpb.Submit) string {

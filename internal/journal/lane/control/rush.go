@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -49,16 +48,4 @@ func (r *rushes) begins(s *journalpb.Submit, now time.Duration) bool {
 	}
 	r.owners[s.Owner] = current
 	return news
-}
-
-// noteRushes comes before an offer is admitted.
-func (in *intake) noteRushes(from model.NodeID, inputs []byte) {
-	if from.Role() != model.Journal || !in.writer.Switched() {
-		return
-	}
-	for s := range submissions(inputs) {
-		if in.rushes.begins(s, in.log.Env.Uptime()) {
-			tellGrid(in.log, in.writer, &journalpb.Control{Kind: &journalpb.Control_Overload{Overload: &journalpb.Overload{Owners: []string{s.Owner}}}})
-		}
-	}
 }

@@ -97,5 +97,5 @@ func (c *Leader) proposeSeal(seal model.Seal, with ...*model.Input) {
 	for _, in := range with {
 		packed = in.Append(packed)
 	}
-	c.desk.BeginEpoch(seal, packed, c.standby.gridAt)
+	c.desk.BeginEpoch(seal, packed)
 }

@@ -112,6 +112,11 @@ func (w *Writer) CommitWait() time.Duration {
 	return w.env.Uptime() - w.uncommitted[0].at
 }
 
+// CommitTimes returns how long a commit takes at best, which is the distance between the replicas, and as a rule. Both are 0 before the first.
+func (w *Writer) CommitTimes() (fastest, usual time.Duration) {
+	return min(w.pace.floor(), w.pace.usual), w.pace.usual
+}
+
 // OfferGap counts a node among the lane's producers, and returns how far apart its offers should be.
 func (w *Writer) OfferGap(of actor.Addr) time.Duration {
 	if of == w.env.Self() {

@@ -3,25 +3,18 @@ package gateway
 import (
 	"context"
 
-	"golang.org/x/time/rate"
-
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// A lane takes its inputs in order, so all that a researcher may send in one burst would lie ahead of
-// everyone else's next input. A large request therefore goes in pieces, and a researcher's pieces at a pace.
+// A lane's leader serves researchers in turn, and takes each offer whole. So a large request goes in pieces, one after another.
 const (
 	// A message weighs 1, and 1 more for each bytesPerWeight of its payload.
 	bytesPerWeight = 256
-	// pieceWeight closes a piece, which is about 2 ms of a lane's work.
+	// pieceWeight closes a piece.
 	pieceWeight = 4096
-	// paceWeight a second is more than a researcher's rates of messages and bytes together, so only bursts wait.
-	paceWeight = 520_000
 )
-
-func newPace() *rate.Limiter { return rate.NewLimiter(paceWeight, 2*pieceWeight) }
 
 // piece holds consecutive messages of one request, packed for their lanes.
 type piece struct {
@@ -57,36 +50,15 @@ func (g *Gateway) saveBut(ctx context.Context, all pieces, left *leftovers) (sav
 		if len(p.inputs) == 0 {
 			continue
 		}
-		if err := g.door.awaitTurn(ctx, access.CallerOf(ctx), p.weight); err != nil {
-			return saved, err
-		}
 		g.door.order.await(ctx, p.spans)
 		saving := g.offer(access.CallerOf(ctx).User, p.inputs, left)
 		g.door.order.note(p.spans)
 		more, err := g.saveRecalling(ctx, saving, p.inputs, left)
 		if err != nil {
-			return saved, err
+			return saved, g.door.heedForMessages(access.CallerOf(ctx), err)
 		}
 		saved.Add(more)
 		g.begun.raise(uint64(more.Last))
 	}
 	return saved, nil
-}
-
-// awaitTurn returns when the caller's pace allows that weight. Operators have none.
-func (d *door) awaitTurn(ctx context.Context, caller access.Caller, weight int) error {
-	if caller.Operator {
-		return nil
-	}
-	d.mu.Lock()
-	pace := d.allowanceOf(caller).pace
-	d.mu.Unlock()
-	return awaitWeight(ctx, pace, weight)
-}
-
-func awaitWeight(ctx context.Context, pace *rate.Limiter, weight int) (err error) {
-	for ; weight > 0 && err == nil; weight -= pace.Burst() {
-		err = pace.WaitN(ctx, min(weight, pace.Burst()))
-	}
-	return err
 }

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+	"github.com/reprise-grid/reprise/internal/platform/gather"
+)
+
+// longestHint bounds the time to retry. Those who were told of earlier turns may not come back for them.
+const longestHint = 2 * time.Second
+
+// A ruling is a leader's refusal of one owner's work. While it holds, the gateway gives it too, and spends nothing on that work.
+type ruling struct {
+	busy producer.BusyError
+	// next is the latest time to retry that has been given out.
+	until, next time.Time
+}
+
+// refuse gives each caller a later time than the last, so that they come back at the pace of the owner's turns.
+func (v *ruling) refuse(now time.Time) error {
+	wait := min(max(v.until.Sub(now), v.next.Sub(now)+v.busy.RetryGap), longestHint)
+	v.next = now.Add(wait)
+	return overloaded(wait, v.busy)
+}
+
+// mayStart returns the leader's refusal of the caller's submissions, if one holds.
+func (d *door) mayStart(caller access.Caller) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if v, now := &d.allowanceOf(caller).starts, time.Now(); now.Before(v.until) {
+		return v.refuse(now)
+	}
+	return nil
+}
+
+// heedForStarts notes the ruling in a submission's error, if it has one, and returns the error for the caller.
+func (d *door) heedForStarts(caller access.Caller, err error) error {
+	busy, refused := errors.AsType[producer.BusyError](err)
+	if !refused {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v, now := &d.allowanceOf(caller).starts, time.Now()
+	v.busy, v.until = busy, now.Add(producer.RetryAfter)
+	return v.refuse(now)
+}
+
+// heedForMessages is the same for messages, which are then turned away unread.
+func (d *door) heedForMessages(caller access.Caller, err error) error {
+	busy, refused := errors.AsType[producer.BusyError](err)
+	if !refused {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.allowanceOf(caller).refusedUntil = time.Now().Add(producer.RetryAfter)
+	return overloaded(producer.RetryAfter, busy)
+}
+
+// unlessAccepted returns a refusal, or if it is that of a repeat, the job that the first attempt got. The refusals of a flood share their questions.
+func (g *Gateway) unlessAccepted(ctx context.Context, submit *journalpb.Submit, refusal error) (*reprisev1.Job, error) {
+	if g.Rules().FindsManyRequests() {
+		if found, _ := g.lookUps.grid.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId}); found.job == nil {
+			return nil, refusal
+		}
+	}
+	if job, _ := g.admitted(ctx, submit); job != nil { // Otherwise the refusal is the better error.
+		return job, nil
+	}
+	return nil, refusal
+}
+
+func (g *Gateway) findInGrid(ctx context.Context, calls []*gather.Call[*journalpb.RequestName, lookedUp]) {
+	answer, err := g.uplink.Query(ctx, queryForRequests(calls))
+	answerRequests(calls, answer, err)
+}

@@ -1,0 +1,160 @@
+package admission
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
+)
+
+// The rule of admission: each class of work has a window, which holds as much as the cluster finishes within the class's goal.
+// The rest waits here, where it holds up nobody, and owners take turns. What would wait long is refused, if it may be.
+// A class with a shorter goal gives way to one with a longer, since both wait in the same grid. journal/one-admission-rule.md has the reasons.
+
+// soon is the longest that a start or a message should wait for its turn.
+const soon = 2 * producer.RetryAfter
+
+// A class is a kind of work.
+type class int
+
+const (
+	// prompt work never waits for a turn: results, crossings between cells, agents' news and checkpoints.
+	prompt class = iota
+	// crossings to the grid are running jobs' bookings and ends.
+	crossings
+	// changes are all requests but submissions, such as cancellations.
+	changes
+	starts
+	messages
+	classes
+)
+
+var terms = [classes]struct {
+	// queueing is how long its work may wait once it is admitted.
+	queueing time.Duration
+	// least is the window's smallest size, and a term begins with firstWindows of those.
+	least int
+	// An input counts once more for each bytesPerWork. A start counts once for each part.
+	bytesPerWork int
+	// New work is finished only once the workers have got to it, and may be refused.
+	isNew bool
+}{
+	crossings: {queueing: 50 * time.Millisecond, least: 512, bytesPerWork: 64},
+	changes:   {queueing: 50 * time.Millisecond, least: 128},
+	starts:    {queueing: 25 * time.Millisecond, least: 32, isNew: true},
+	messages:  {queueing: 15 * time.Millisecond, least: 4096, bytesPerWork: 256, isNew: true},
+}
+
+const firstWindows = 4
+
+func (c class) weigh(in *model.Input) int {
+	if terms[c].bytesPerWork == 0 {
+		return 0
+	}
+	return 1 + len(in.Body)/terms[c].bytesPerWork
+}
+
+// turns is one class's. A line's rank is the work that it has been given, counted from the rank that was being served when it formed.
+type turns struct {
+	queue
+	window
+	serving uint64
+}
+
+// goal is how long a class's work may take from its admission to its end.
+func (d *Desk) goal(c class) time.Duration {
+	fastest, usual := d.writer.CommitTimes()
+	if d.log.Lane != model.ControlLane {
+		return terms[c].queueing + fastest
+	}
+	// The grid gets an input with its seal, once that is committed, and its word has to come back.
+	return terms[c].queueing + d.epoch + usual + fastest
+}
+
+// position is what the work that is admitted next belongs to.
+func (d *Desk) position() uint64 {
+	if d.log.Lane == model.ControlLane {
+		return uint64(d.writer.Epoch + 1)
+	}
+	return d.writer.Proposed() + 1
+}
+
+// turnsLeft returns how much more of a class may be admitted now. A data lane's entries follow each other closely, so one may take it all.
+func (d *Desk) turnsLeft(c class) int {
+	share := 1.0
+	if d.log.Lane == model.ControlLane {
+		share = max(1.0/3, float64(d.epoch)/float64(d.goal(c)))
+	}
+	return d.turns[c].room(d.position(), share)
+}
+
+// Pace takes how far the work has come, and admits what that makes room for. In the control lane, position is
+// the epoch that two grids have executed, and in a data lane, the committed entry. The workers get to work lag later.
+func (d *Desk) Pace(position uint64, lag time.Duration) {
+	now := d.env.Uptime()
+	for c := crossings; c < classes; c++ {
+		t := &d.turns[c]
+		if len(t.batches) > 0 && terms[c].isNew {
+			t.finish(position, lag, d.goal(c), now)
+		} else if len(t.batches) > 0 {
+			t.finish(position, 0, d.goal(c), now)
+		}
+		for l := t.first(); l != nil && d.turnsLeft(c) > 0 && d.admitting() && !d.writer.Swamped(); l = t.first() {
+			o := l.offers[0]
+			t.serving = l.rank
+			work, whole := d.admit(o, false)
+			if whole {
+				d.release(t.pop(l))
+			}
+			t.rerank(l, l.rank+uint64(work))
+		}
+	}
+}
+
+// takeTurn admits an offer whose epoch has come, or has it wait, or refuses it.
+func (d *Desk) takeTurn(o *offer) {
+	t := &d.turns[o.class]
+	if t.lines[o.turn] == nil {
+		passing := o.class != prompt && (t.first() != nil || d.turnsLeft(o.class) <= 0)
+		if !passing || t.letsPass(o.work) {
+			if _, whole := d.admit(o, passing); whole {
+				return
+			}
+		}
+	}
+	if d.join(o) {
+		return
+	}
+	if wait, gap := d.prospect(o); terms[o.class].isNew && wait > soon {
+		d.refuseNew(o, gap)
+	} else if d.hold(o, t.lines[o.turn]) {
+		t.push(o.turn, o, t.serving)
+	}
+}
+
+// prospect returns how long the work ahead of an offer will take, and how far apart its owner's turns are for each unit of work.
+func (d *Desk) prospect(o *offer) (wait, gap time.Duration) {
+	t := &d.turns[o.class]
+	each, own := d.goal(o.class)/time.Duration(t.size), 0
+	if l := t.lines[o.turn]; l != nil {
+		own = l.work
+	}
+	return each * time.Duration(min(t.work, own*len(t.lines))), each * time.Duration(max(1, len(t.lines)))
+}
+
+// refuseNew says how often the owner gets a turn. Messages that the lane has already are answered as before.
+func (d *Desk) refuseNew(o *offer, gap time.Duration) {
+	what := "starting jobs"
+	if o.class == messages {
+		if what = "running messages"; d.hasAll(o) {
+			d.admit(o, true)
+			return
+		}
+	}
+	o.answer(d.send, &meshpb.OfferReply{
+		Status: meshpb.OfferReply_STATUS_BUSY, Gap: max(1, int64(gap)*int64(o.work)),
+		Detail: fmt.Sprintf("the cluster is %s as fast as it can, and %s has more of them waiting than will soon have their turn", what, o.turn.owner),
+	})
+}

@@ -189,13 +189,13 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 	})
 }
 
-func firstOf(r *record.Record) workspace.First {
+func firstOf(r *record.Record) (first workspace.First) {
 	for _, e := range r.Environments {
-		if e.Prints != nil {
-			return workspace.First{Prints: e.Prints, Site: workspace.Site{Folder: e.Folder, Working: e.Working}, Read: r.Notices.Unrecorded}
+		if e.Found != "" && first.Prints == nil {
+			first = workspace.First{Prints: e.Prints, Site: workspace.Site{Folder: e.Folder, Working: e.Working}, Read: r.Notices.Unrecorded}
 		}
 	}
-	return workspace.First{}
+	return first
 }
 
 // hasCredentialsName goes by each part of a path with slashes.

@@ -15,4 +15,5 @@
 - **Tests.** Those in `test_script_copies.py` that have `another_machine` or `moved` in their names.
 - **Cost and limits.** One wait for the journal at a start, and 11 bytes of log for each file. Earlier releases pass over that telemetry, so nothing waits for `cluster finalize`; their own jobs have only the first fix.
   A reader of the job can test a guess at a file's name and whole content, so of a file with a credential's name only the name counts. A file beyond the smallest 256 MiB counts by its size and time.
+  A new folder that cannot be listed or kept is refused. A job whose first folder had no baseline, as under `--in-place` or with a full cache, has no hashes, and so only the first fix.
   A working folder is left as it is if the job began with none apart from the script's, or if it holds the user's home or the first one.

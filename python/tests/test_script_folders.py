@@ -248,6 +248,15 @@ point(1), print(len(looks))
     assert 0 < int(scripts.run(HEAD + source).lines[0]) < 10
 
 
+def test_a_moved_folder_of_many_files_is_told_on_another_machine(scripts, tmp_path):
+    for n in range(10_000):
+        (scripts.folder / str(n)).touch()
+    first = scripts.run(HEAD + "add(len(os.listdir())), stop()")
+    scripts._environment["XDG_CACHE_HOME"] = str(tmp_path / "another machine's")
+    assert scripts.resume(first.job, moved := scripts.folder.rename(tmp_path / "moved")).state == "succeeded"
+    assert (moved / "rows").read_text() == "10001\n"
+
+
 def test_too_many_files_are_named_at_the_start_and_the_job_goes_on_in_place(scripts):
     for n in range(100):
         (folder := scripts.folder / str(n)).mkdir()
@@ -257,6 +266,8 @@ def test_too_many_files_are_named_at_the_start_and_the_job_goes_on_in_place(scri
     command = scripts.start(scripts.write(HEAD + "reprise.step(lambda: [ran(1), add(1)])(), stop(), add(2)"))
     job = job_of(command)
     assert "over 100,000 files" in command.stderr.readline() and finished(command).state == "interrupted"
+    assert "--in-place" in scripts.resume(job).report["error"]
+    scripts.folder = scripts.folder.rename(scripts.folder.with_name("moved"))
     assert "--in-place" in scripts.resume(job).report["error"]
     assert scripts.resume(job, in_place=True).state == "succeeded"
     assert (scripts.folder / "rows").read_text() == "1\n2\n" and ran(scripts) == ["1"]

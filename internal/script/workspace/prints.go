@@ -16,7 +16,7 @@ import (
 type First struct {
 	// Prints are those of Workspace.Prints. An earlier release's record has none.
 	Prints []byte
-	// Site is where the job found them.
+	// Site is where the job found them, or could not list them.
 	Site
 	// Read names some that its script has read, and that the record lacks.
 	Read []string
@@ -58,12 +58,12 @@ func stateOfLarge(it version) uint32 {
 	return short(fmt.Sprint(it.Size, it.Modified/int64(time.Second)))
 }
 
-// Prints describes the baselines for First. It is empty unless each folder has one.
+// Prints describes the baselines for First. A folder without one counts as empty.
 func (w *Workspace) Prints() (prints []byte) {
 	var all []uint64
 	for _, r := range w.roots {
 		if !r.isKept {
-			return nil
+			continue
 		}
 		for name := range r.Files {
 			for _, each := range w.namesOf(filepath.Join(r.Root, name)) {
@@ -117,10 +117,10 @@ func (w *Workspace) mayHaveMoved() []string {
 // keepToFirst leaves in a new baseline only what the job first found. The script then begins without the rest, as it would in its first folder.
 func (w *Workspace) keepToFirst(r *root, unkept error) error {
 	first, moved := w.start.First.states(), w.mayHaveMoved()
-	if len(first) == 0 || unkept != nil && !slices.Contains(moved, r.Root) {
-		return nil
-	} else if unkept != nil {
+	if unkept != nil && w.start.First.Folder != "" && slices.Contains(moved, r.Root) {
 		return fmt.Errorf("%s cannot be compared with what the job first found: %w; %s", r.Root, unkept, otherWays)
+	} else if unkept != nil || len(first) == 0 {
+		return nil
 	}
 	lacking, strangers := maps.Clone(first), map[string]uint32{}
 	for _, name := range slices.Backward(r.Files.names()) {

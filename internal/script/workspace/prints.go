@@ -115,11 +115,11 @@ func (w *Workspace) mayHaveMoved() []string {
 }
 
 // keepToFirst leaves in a new baseline only what the job first found. The script then begins without the rest, as it would in its first folder.
-func (w *Workspace) keepToFirst(r *root, unkept error) error {
+func (w *Workspace) keepToFirst(r *root, isKept bool) error {
 	first, moved := w.start.First.states(), w.mayHaveMoved()
-	if unkept != nil && w.start.First.Folder != "" && slices.Contains(moved, r.Root) {
-		return fmt.Errorf("%s cannot be compared with what the job first found: %w; %s", r.Root, unkept, otherWays)
-	} else if unkept != nil || len(first) == 0 {
+	if !isKept && w.start.First.Folder != "" && slices.Contains(moved, r.Root) {
+		return fmt.Errorf("%s cannot be compared with what the job first found, as it has over 100,000 files or the cache cannot take it; %s", r.Root, otherWays)
+	} else if !isKept || len(first) == 0 {
 		return nil
 	}
 	lacking, strangers := maps.Clone(first), map[string]uint32{}

@@ -192,7 +192,7 @@ func (w *Workspace) find(r *root) (err error) {
 		return &NoBaseline{r.Root}
 	}
 	if !past.HasRun && past.Written != nil {
-		if refused := w.keepToFirst(r, err); refused != nil {
+		if refused := w.keepToFirst(r, err == nil); refused != nil {
 			_ = RemoveAll(r.store) // Likewise.
 			return refused
 		}

@@ -16,6 +16,9 @@ import (
 // soon is the longest that a start or a message should wait for its turn.
 const soon = 2 * producer.RetryAfter
 
+// warnEvery spaces out the log's lines about refusals.
+const warnEvery = 10 * time.Second
+
 // A class is a kind of work.
 type class int
 
@@ -61,6 +64,8 @@ type turns struct {
 	queue
 	window
 	serving uint64
+	// warnAt is when a refusal may next be logged.
+	warnAt time.Duration
 }
 
 // goal is how long a class's work may take from its admission to its end.
@@ -152,6 +157,10 @@ func (d *Desk) refuseNew(o *offer, gap time.Duration) {
 			d.admit(o, true)
 			return
 		}
+	}
+	if t, now := &d.turns[o.class], d.env.Uptime(); now >= t.warnAt {
+		t.warnAt = now + warnEvery
+		d.env.Log().Warn("the cluster is "+what+" as fast as it can, so some are refused", "lane", d.log.Lane, "owner", o.turn.owner, "owners", len(t.lines), "window", t.size)
 	}
 	o.answer(d.send, &meshpb.OfferReply{
 		Status: meshpb.OfferReply_STATUS_BUSY, Gap: max(1, int64(gap)*int64(o.work)),

@@ -249,6 +249,21 @@ func TestABurstOfCrossingsKeepsItsOrderAndLetsAnotherLanesPass(t *testing.T) {
 	}
 }
 
+type noRoom struct{ endlessRoom }
+
+func (noRoom) Refusal(*journalpb.Submit) *meshpb.OfferReply {
+	return &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_BUSY, NoRoom: true}
+}
+
+func TestALaneWithoutRoomRefusesOnlyWhatStartsAJob(t *testing.T) {
+	r := newRig(model.ControlLane, 0)
+	r.room = noRoom{}
+	submission, cancel := r.submit(1, "ada", "first"), r.cancel("ada")
+	if r.collect(); !r.refusals[submission].GetNoRoom() || !r.admitted(cancel) {
+		t.Errorf("a submission got %v, and a cancellation %v", r.refusals[submission], r.refusals[cancel])
+	}
+}
+
 func TestOneOwnersLargeRequestsLeaveRoomForOthersToWait(t *testing.T) {
 	r := newRig(model.ControlLane, time.Hour)
 	r.flood("hog", 2*firstWindows*terms[starts].least)

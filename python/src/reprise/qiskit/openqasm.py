@@ -9,11 +9,14 @@ from qiskit.circuit.classical import expr
 from .expressions import exportable_expression, exportable_store
 from .loops import exportable_loop
 from .names import anonymous_text
+from .plain import plain_text
 
 _INT_BITS = 63
 
 
 def dumps(circuit: QuantumCircuit) -> str:
+    if plain := plain_text(circuit):
+        return plain
     switched = [0]
     text = anonymous_text(_exportable(circuit, circuit.clbits, circuit, switched))
     if max(switched) > _INT_BITS:  # A switch's value goes through a plain int, which nothing else is declared as.

@@ -1,0 +1,120 @@
+"""Writes a circuit of standard gates ten times as fast as Qiskit's exporter, and to the same text.
+
+A script's record has the text's hash. So the exporter still writes all but the instructions, once for like circuits.
+"""
+
+import math
+from bisect import bisect_left
+from functools import lru_cache
+from itertools import chain
+from typing import NamedTuple
+
+from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
+from qiskit.circuit import Barrier, CircuitInstruction, Measure, Reset
+from qiskit.circuit.tools import pi_check
+
+from .._script import edition
+from .names import anonymous_text
+
+# The gates of stdgates.inc. The exporter defines any other where it first comes.
+_STDGATES = "p x y z h s sdg t tdg sx rx ry rz cx cy cz cp crx cry crz ch swap ccx cswap cu id u1 u2 u3"
+_INCLUDED = frozenset(_STDGATES.split())
+_OTHERS = {"measure": Measure, "reset": Reset, "barrier": Barrier}
+_FRAMES_KEPT = 256
+
+# The exporter writes an angle near one of these as a fraction, and others in this range as they are.
+_FRACTIONS = sorted(
+    {n / d * unit for n in range(1, 17) for d in range(1, 17) for unit in (math.pi, 1 / math.pi)}
+    | {math.pi / d for d in range(1, 100)}
+)
+_NEAR, _LEAST, _MOST = 1e-7, 1e-3, 50.0
+
+
+class _Frame(NamedTuple):
+    """What comes before the instructions, and the names in them."""
+
+    head: str
+    qubits: list[str]
+    clbits: list[str]
+    gates: dict[str, str]
+
+
+_frames: dict[object, _Frame] = {}
+
+
+def plain_text(circuit: QuantumCircuit) -> str | None:
+    """Returns None if the circuit has more than standard gates of fixed angles, measurements, resets and barriers."""
+    if not _has_plain_bits(circuit) or circuit.num_parameters or circuit.num_vars or circuit.num_stretches:
+        return None
+    instructions = list(circuit._data)
+    defined: dict[str, CircuitInstruction] = {}
+    for each in instructions:
+        if not each.is_standard_gate():
+            if not isinstance(each.operation, _OTHERS.get(each.name, ())) or not each.qubits:
+                return None
+        elif (name := each.name) not in _INCLUDED:
+            defined.setdefault(name, each)
+    if "global_phase" in defined or (defined and edition.IS_EARLIER):
+        return None
+    frame = _frame_of(circuit, defined)
+    qubit = dict(zip(circuit.qubits, frame.qubits, strict=True)).__getitem__
+    clbits, gates = dict(zip(circuit.clbits, frame.clbits, strict=True)), frame.gates
+    lines = [frame.head]
+    for each in instructions:
+        name, operands = each.name, ", ".join(map(qubit, each.qubits))
+        if params := each.params:
+            lines.append(f"{gates.get(name, name)}({', '.join(map(_angle, params))}) {operands};\n")
+        elif name == "measure":
+            lines.append(f"{clbits[each.clbits[0]]} = measure {operands};\n")
+        else:
+            lines.append(f"{gates.get(name, name)} {operands};\n")
+    return "".join(lines)
+
+
+def _has_plain_bits(circuit: QuantumCircuit) -> bool:
+    """Whether the sizes of its registers say where each bit is."""
+
+    def fill(registers: list[QuantumRegister | ClassicalRegister], bits: list[object]) -> bool:
+        return list(chain.from_iterable(registers)) == bits
+
+    return circuit.num_qubits > 0 and fill(circuit.qregs, circuit.qubits) and fill(circuit.cregs, circuit.clbits)
+
+
+def _frame_of(circuit: QuantumCircuit, defined: dict[str, CircuitInstruction]) -> _Frame:
+    key = (*map(len, circuit.qregs), circuit.layout is None, None, *map(len, circuit.cregs), *defined)
+    if frame := _frames.get(key):
+        return frame
+    sample = circuit.copy_empty_like()
+    sample.barrier()
+    for bit in sample.clbits:
+        sample.measure(0, bit)
+    for each in defined.values():
+        sample.append(each)
+    before = QuantumCircuit.instances
+    lines = anonymous_text(sample).splitlines(keepends=True)
+    QuantumCircuit.instances = before  # Definitions move it, and later circuits' names must not depend on this cache.
+    barrier = len(lines) - len(sample.data)
+    calls = barrier + 1 + sample.num_clbits
+    frame = _Frame(
+        "".join(lines[:barrier]),
+        lines[barrier].removeprefix("barrier ").removesuffix(";\n").split(", "),
+        [line.partition(" = ")[0] for line in lines[barrier + 1 : calls]],
+        {name: line.replace("(", " ").split()[0] for name, line in zip(defined, lines[calls:], strict=True)},
+    )
+    if len(_frames) >= _FRAMES_KEPT:
+        _frames.clear()
+    _frames[key] = frame
+    return frame
+
+
+def _angle(value: float) -> str:
+    if type(value) is not float:
+        return str(pi_check(value, output="qasm"))
+    if _LEAST < (size := abs(value)) < _MOST and _FRACTIONS[bisect_left(_FRACTIONS, size - _NEAR)] > size + _NEAR:
+        return repr(value)
+    return _special_angle(value)
+
+
+@lru_cache(maxsize=4096)
+def _special_angle(value: float) -> str:
+    return str(pi_check(value, output="qasm"))

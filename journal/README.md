@@ -97,6 +97,7 @@ from, and *early trials* are the measurements behind it.
 | [native-gates](native-gates.md) | How a vendor's own gates reach its device unchanged |
 | [isolated-simulators](isolated-simulators.md) | Why simulators run in a process that can be killed |
 | [circuits](circuits.md) | Running the OpenQASM that Qiskit really exports |
+| [lists-of-circuits](lists-of-circuits.md) | Sending a list's commands ahead, writing circuits quickly, and one vendor's job for many |
 | [sweeps](sweeps.md) | A circuit and an array of values as one command, on one device or several |
 | [analog](analog.md) | Integrating the oscillators |
 | [long-commands](long-commands.md) | Commands longer than a window, results larger than a message, and joining a booking |

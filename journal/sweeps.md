@@ -39,7 +39,7 @@ A streamed row is fitted to the window as a command is, so a row that is too lon
 | Providers | Why not, or why |
 |---|---|
 | A new call that takes all rows | It would suit equipment that compiles once, but every provider would have to report and fit rows. |
-| **The kit calls `run` for each row** | Providers need no change. Each row has its own id and seed, and none starts without recent news. |
+| **The kit calls `run` for each row** | Providers need no change. Each row has its own id and seed, and none starts without recent news. A provider may also [take several at once](lists-of-circuits.md#a-vendors-jobs). |
 
 | Spreading | Why not, or why |
 |---|---|

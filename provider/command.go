@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -59,6 +60,8 @@ type Command struct {
 	settings []byte
 	// packing, if set, takes the shots instead of the journal.
 	packing *runner.Row
+	// laterRows are those of its sweep, if any.
+	laterRows iter.Seq[*Command]
 	// lostShot says why a shot could not be reported. It is the command's outcome, whatever Run returns.
 	lostShot error
 }
@@ -185,6 +188,9 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.CheckTurn(r); err != nil && !dev.hasRun(rowID(idOf(t), r, 0)) {
+		return nil, err
+	}
 	if r.IsSweep() {
 		return dev.sweep(t, r)
 	}
@@ -195,11 +201,15 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 	return outcome, err
 }
 
+func idOf(t *runner.Task) string {
+	cell := t.Command.Window.Cell
+	return fmt.Sprintf("%d.%d.%d", cell.Job(), cell.Part(), t.Command.Tag)
+}
+
 func (dev *device) command(t *runner.Task, r runner.Request) *Command {
 	window := t.Command.Window
 	c := &Command{
-		ID:      fmt.Sprintf("%d.%d.%d", window.Cell.Job(), window.Cell.Part(), t.Command.Tag),
-		Program: r.Program, Shots: r.Shots, Inputs: r.Inputs.Fixed, Stream: r.Stream,
+		ID: idOf(t), Program: r.Program, Shots: r.Shots, Inputs: r.Inputs.Fixed, Stream: r.Stream,
 		Deadline: time.Now().Add(t.Left()), Fence: window.Fence, Seed: rand.Uint64() >> 1,
 		device: dev, task: t, together: r.Shots, circuit: sync.OnceValues(func() (*Circuit, error) { return dev.read(t, r) }),
 	}
@@ -209,22 +219,29 @@ func (dev *device) command(t *runner.Task, r runner.Request) *Command {
 	return c
 }
 
-// carryOut calls Run, unless the command cannot fit or is to stop, and returns its value as JSON.
-func (dev *device) carryOut(c *Command) ([]byte, error) {
-	t, status := c.task, dev.status.Load()
-	t.Shots.Store(-1)
-	t.SetSettings(status.settings)
-	c.settings = status.settings
+// begin calls Run, unless the command cannot fit or is to stop.
+func (dev *device) begin(c *Command, under *status) (any, error) {
 	if c.Shots < 1 || c.Shots > quantum.MaxShots {
 		return nil, fmt.Errorf("shots is %d; it must be from 1 to %d", c.Shots, quantum.MaxShots)
 	}
-	if err := c.Fits(c.leastShotSeconds(status.target)); err != nil {
+	if err := c.Fits(c.leastShotSeconds(under.target)); err != nil {
 		return nil, err
 	}
-	if err := t.Work().Err(); err != nil {
-		return nil, err
+	return dev.runFirst(c, under)
+}
+
+// carryOut returns a command's value as JSON.
+func (dev *device) carryOut(c *Command) ([]byte, error) {
+	t, under := c.task, dev.status.Load()
+	run := dev.begin
+	if ran, has := dev.ahead[c.ID]; has {
+		delete(dev.ahead, c.ID)
+		under, run = ran.status, func(c *Command, _ *status) (any, error) { return ran.outcome(c) }
 	}
-	value, err := dev.Run(t.Work(), c)
+	t.Shots.Store(-1)
+	t.SetSettings(under.settings)
+	c.settings = under.settings
+	value, err := run(c, under)
 	if err = cmp.Or(c.lostShot, err); err != nil {
 		return nil, err
 	}

@@ -64,6 +64,10 @@ type device struct {
 	// queued is the window whose command has waited for another's since queuedAt, if any. Only the agent's thread uses them.
 	queued   *agent.Window
 	queuedAt model.Time
+	// ahead has, by id, the circuits that have run before their turns, and shotTook the seconds of each shot in the latest such job.
+	// Only the running command uses them.
+	ahead    map[string]finished
+	shotTook float64
 }
 
 type status struct {
@@ -83,7 +87,7 @@ func newDriver(ctx context.Context, provider string, devices []Device, log *slog
 			return nil, fmt.Errorf("device %q needs a name of its own, of up to 64 letters, digits, dots, dashes and underscores", dev.Name)
 		case dev.Domain != reprisev1.Domain_DOMAIN_QUANTUM && dev.Domain != reprisev1.Domain_DOMAIN_ANALOG:
 			return nil, fmt.Errorf("device %s must be quantum or analog", dev.Name)
-		case dev.Size < 1 || dev.Size > 1<<30 || dev.Run == nil:
+		case dev.Size < 1 || dev.Size > 1<<30 || dev.Run == nil || dev.Together > 1 && dev.RunTogether == nil:
 			return nil, fmt.Errorf("device %s needs a size of at least 1, and a function that runs commands", dev.Name)
 		}
 		named[dev.Name] = true
@@ -271,14 +275,19 @@ func (dev *device) run(t *runner.Task) {
 	defer dev.user.Store(nil)
 	outcome, err := dev.execute(t)
 	if err == nil {
-		t.Answer(model.FlagLast|model.FlagJSON, 0, outcome)
+		t.Answer(model.FlagLast|model.FlagJSON, max(dev.Together, 0), outcome) // The key tells a session how many to send.
 		return
 	}
 	if errors.Is(err, node.ErrDevicesLost) {
 		return // It may have run.
 	}
-	if t.Work().Err() != nil {
+	ofJob, isOfJob := errors.AsType[jobError](err)
+	if t.Work().Err() != nil || ofJob.stopped {
 		t.Answer(model.FlagLast|model.FlagTimeout, 0, nil)
+		return
+	}
+	if isOfJob || errors.Is(err, runner.ErrPassedOver) {
+		t.Fail(err)
 		return
 	}
 	// However slow the check, the error must come inside the window.

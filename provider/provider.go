@@ -51,6 +51,11 @@ type Device struct {
 	// It is off, as a Run that reports only at its end would lose every shot at the window's end: set it if yours reports as it goes.
 	// Gain not measured (journal/long-commands.md).
 	Streams bool
+	// Together is how many circuits RunTogether takes as one job. It is for equipment on which each job has a cost, and 0 means none.
+	Together int
+	// RunTogether stands in for Run if several circuits are next, with the same Shots and Stream, and should fit the window. It may only
+	// read them. It runs the first so many, and gives each of those a result. An error says that the first has failed, and that none has run.
+	RunTogether func(context.Context, []*Command) ([]Result, error)
 }
 
 // Status is what a working device says of itself. The kit keeps the latest, and nobody may change it afterwards.

@@ -12,13 +12,19 @@ import (
 func (dev *device) sweep(t *runner.Task, whole runner.Request) (outcome []byte, err error) {
 	circuit := templateOf(whole.Program)
 	return t.Sweep(whole, func(number int, r runner.Request) (*runner.Row, error) {
-		t.AwaitNews(t.Work())
 		c := circuit.fill(dev.command(t, r))
-		if len(whole.Inputs.Swept) > 0 {
-			c.ID += "." + strconv.Itoa(number)
-		}
-		return dev.runRow(c, r)
+		c.ID, c.laterRows = rowID(c.ID, whole, number), dev.rowsFrom(t, whole, number+1)
+		row, err := dev.runRow(c, r)
+		t.RowsAhead.Store(dev.hasRun(rowID(idOf(t), whole, number+1)))
+		return row, err
 	}, func(number int, row []byte) { t.Answer(model.FlagJSON, number, row) })
+}
+
+func rowID(command string, whole runner.Request, number int) string {
+	if len(whole.Inputs.Swept) == 0 {
+		return command
+	}
+	return command + "." + strconv.Itoa(number)
 }
 
 func (dev *device) runRow(c *Command, r runner.Request) (*runner.Row, error) {

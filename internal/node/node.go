@@ -205,6 +205,9 @@ func (o *Options) startAgent(credentials *pki.Credentials, members *access.Membe
 	if err != nil {
 		return nil, err
 	}
+	if waker, wakes := driver.(agent.Waker); wakes {
+		waker.WakeWith(func() { mesh.Post(actor.Addr{Node: mesh.ID(), Port: actor.PortMain}, agent.Wake{}) })
+	}
 	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.NewTraced(env, members.Topology(), driver, trace) })
 	return mesh, nil
 }

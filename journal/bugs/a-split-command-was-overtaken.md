@@ -6,8 +6,6 @@
 
 **Cause.** The session sent up to 256 commands at once. A device ran the later ones after it had refused or failed one, and the session repeated that one afterwards.
 
-**Fix.** A session has one piece under way at a time. That holds for every cause of a repeat, and with any agent.
+**Fix.** At first a session had one piece under way at a time, which left the device idle for a round trip between two commands. Now each command that it [sends ahead](../lists-of-circuits.md) is passed over if the one before it failed.
 
 **Test.** `test_no_command_of_a_session_overtakes_one_that_is_split`.
-
-**Cost.** The device is idle for a round trip through the journal between two commands. A sweep's rows still go together.

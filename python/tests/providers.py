@@ -312,6 +312,12 @@ elif kind == "vendor":
     from reprise.qiskit.agent import serve
 
     serve({"chip": Chip(count)}, node, cluster)
+elif kind == "service":
+    from vendor import Service
+
+    from reprise.qiskit.agent import serve
+
+    serve({"chip": Service(count, folder)}, node, cluster)
 elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half", "choosy")]
     others = [Scripted("scripted", 1, "analog"), Speller("speller", 10), Forwarder("forwarder", 1)]

@@ -58,7 +58,8 @@ def test_a_device_crash_never_reruns_a_finished_iteration(client, admin):
     before, _ = (len(list(run)) for _, run in groupby(outcome.device for outcome in outcomes))
     retried = [event["index"] for event in events(session.job, "retry")]
     assert retried in ([before], [])  # The crash may come between two commands.
-    assert 200 <= len(commands_sent(session.job)) <= 200 + len(retried)
+    begun = [each for each in session.job.commands() if each.streamed or not each.error]  # Others were sent ahead.
+    assert 200 <= len(begun) <= 200 + len(retried)
     assert session.job.replay().identical
 
 

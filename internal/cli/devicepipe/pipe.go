@@ -28,6 +28,8 @@ type declared struct {
 	Domain  string `json:"domain"`
 	Size    int    `json:"size"`
 	Streams bool   `json:"streams"`
+	// Together is how many circuits it takes in one run.
+	Together int `json:"together"`
 }
 
 // call is a line to the other process. Call is "run", "check", "ping", or for a run with that id, "cancel".
@@ -36,6 +38,8 @@ type call struct {
 	Call   string `json:"call"`
 	Device string `json:"device,omitempty"`
 	*command
+	// Others are to run with that command.
+	Others []*command `json:"others,omitempty"`
 }
 
 // command holds researchers' JSON as text, so that however deep it is, only its own command fails.
@@ -65,6 +69,8 @@ type answer struct {
 	ShotSeconds float64         `json:"shot_seconds"`
 	Sampled     []string        `json:"sampled"`
 	Outcome     json.RawMessage `json:"outcome"`
+	// Results has one of those for each command that ran, if there were others.
+	Results []answer `json:"results"`
 	// A check that passes gives these. One that it leaves out stays as it was.
 	Target   json.RawMessage `json:"target"`
 	Settings json.RawMessage `json:"settings"`
@@ -112,7 +118,8 @@ func Serve(ctx context.Context, config provider.Config, in io.Reader, out io.Wri
 	var devices []provider.Device
 	for _, d := range hello.Devices {
 		r := &remote{pipe: p, declared: d, pings: hello.Pings, domain: reprisev1.Domain(reprisev1.Domain_value["DOMAIN_"+strings.ToUpper(d.Domain)])}
-		devices = append(devices, provider.Device{Name: d.Name, Domain: r.domain, Size: d.Size, Streams: d.Streams, Run: r.run, Check: r.check})
+		devices = append(devices, provider.Device{Name: d.Name, Domain: r.domain, Size: d.Size, Streams: d.Streams, Run: r.run, Check: r.check,
+			Together: d.Together, RunTogether: r.runTogether})
 	}
 	err := provider.Serve(ctx, config, devices...)
 	select {
@@ -224,7 +231,7 @@ func (r *remote) check(ctx context.Context) (provider.Status, error) {
 	return r.status, nil
 }
 
-func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
+func (r *remote) commandOf(c *provider.Command) *command {
 	sent := &command{
 		Command: c.ID, Program: string(c.Program), Shots: c.Shots, Inputs: c.Inputs, Stream: c.Stream, Fence: c.Fence, Seed: c.Seed,
 		Deadline: float64(c.Deadline.UnixNano()) / float64(time.Second), LongestShot: c.LongestShot(),
@@ -238,6 +245,11 @@ func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
 			sent.Circuit = string(text)
 		}
 	}
+	return sent
+}
+
+// askRun returns an error for a command that the other process found too long.
+func (r *remote) askRun(ctx context.Context, c *provider.Command, others []*command) (answer, error) {
 	if r.pings {
 		running, over := context.WithCancel(ctx)
 		defer over()
@@ -245,18 +257,38 @@ func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
 			_, _ = r.ask(context.WithoutCancel(ctx), call{Call: "ping", Device: r.Name}, func(answer) {}) // If the process has ended, the run says so.
 		})
 	}
-	a, err := r.ask(ctx, call{Call: "run", Device: r.Name, command: sent}, func(a answer) {
+	a, err := r.ask(ctx, call{Call: "run", Device: r.Name, command: r.commandOf(c), Others: others}, func(a answer) {
 		values := make(map[string]any, len(a.Shot))
 		for key, value := range a.Shot {
 			values[key] = value
 		}
 		_ = c.Shot(values) // It fails only once the run is cancelled.
 	})
+	if err == nil && a.ShotSeconds > 0 {
+		err = cmp.Or(c.Fits(a.ShotSeconds), errors.New("the command is too long for its window"))
+	}
+	return a, err
+}
+
+func (r *remote) runTogether(ctx context.Context, commands []*provider.Command) (results []provider.Result, _ error) {
+	var others []*command
+	for _, c := range commands[1:] {
+		others = append(others, r.commandOf(c))
+	}
+	a, err := r.askRun(ctx, commands[0], others)
+	for _, each := range a.Results {
+		if results = append(results, provider.Result{Shots: each.Sampled}); each.Error != "" {
+			results[len(results)-1].Err = errors.New(each.Error)
+		}
+	}
+	return results, err
+}
+
+func (r *remote) run(ctx context.Context, c *provider.Command) (any, error) {
+	a, err := r.askRun(ctx, c, nil)
 	switch {
 	case err != nil:
 		return nil, err
-	case a.ShotSeconds > 0:
-		return nil, cmp.Or(c.Fits(a.ShotSeconds), errors.New("the command is too long for its window"))
 	case a.Sampled != nil:
 		return c.Sampled(a.Sampled)
 	}

@@ -11,11 +11,19 @@ import (
 )
 
 // host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
-var host, hostBeforeQueue = newHost(", queue?, priority?, deadline?, idle?, needs?", ", wait?", ", once?, packed?"), newHost("", "", "")
+var (
+	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?")
+	hostBeforeChains = newHost(queueOptions, ", wait?", ", once?, packed?")
+	hostBeforeQueue  = newHost("", "", "")
+)
+
+const queueOptions = ", queue?, priority?, deadline?, idle?, needs?"
 
 func hostOf(language rules.Set) *vm.Host {
-	if language.QueuesFairly() {
+	if language.ChainsCommands() {
 		return host
+	} else if language.QueuesFairly() {
+		return hostBeforeChains
 	}
 	return hostBeforeQueue
 }
@@ -52,6 +60,8 @@ func newHost(moreOfBook, moreOfRefresh, moreOfRun string) *vm.Host {
 		// (journal/long-commands.md).
 		// once gets the outcome from an agent that was only silent. It is off, as a dead agent then costs a minute instead of 5 s: set it
 		// if a second run costs more than that wait (journal/bugs/a-scripts-command-ran-twice.md).
+		// follows lets a program send commands ahead and still try a failed one again in its place. It is off, as one bad command then
+		// fails those behind it: set it if their order matters (journal/lists-of-circuits.md).
 		active("run", "reservation, command, shots?, inputs?, stream?, wait?"+moreOfRun, hostRun),
 	)
 }

@@ -159,6 +159,8 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 		a.env.Send(from, a.Progress())
 	case Leave:
 		a.departure = &departure{asker: from, deadline: a.env.Uptime() + m.Patience}
+	case Wake:
+		a.due = true
 	case alarm:
 		if m.due == a.alarmAt {
 			a.alarmAt, a.due = 0, true
@@ -205,7 +207,10 @@ func (a *Agent) Flush() {
 	if a.due && a.epoch != 0 {
 		a.due = false
 		a.confirm()
-		a.runDevices()
+		if a.runDevices(); a.due { // A command has ended, and the next is there.
+			a.due = false
+			a.runDevices()
+		}
 	}
 	a.depart()
 	a.lease.startBy.Store(int64(a.currentUntil()))

@@ -144,7 +144,7 @@ func (a *Agent) runDevices() {
 	}
 	for _, d := range a.active {
 		a.switchWindows(now, d)
-		if w := d.acquired; w != nil && starting && !a.outbox.backedUp(w) && a.stays(w) {
+		if w := d.acquired; w != nil && (w.owes() || starting && !a.outbox.backedUp(w) && a.stays(w)) {
 			a.startCommand(now, w)
 		}
 	}
@@ -163,8 +163,8 @@ func (a *Agent) runDevices() {
 			if a.restUntil = min(a.restUntil, w.until); !w.suspended && (w.running == nil || !outOfNews) {
 				a.restUntil = min(a.restUntil, now+model.Time(a.holdLeft()))
 			}
-			if starting && w.ready() != nil && w.contains(now) && !a.outbox.backedUp(w) && a.stays(w) {
-				wake = now
+			if w.ready() != nil && w.contains(now) && (w.owes() || starting && !a.outbox.backedUp(w) && a.stays(w)) {
+				wake, a.due = now, true
 			}
 		}
 		if w := d.next(); w != nil && a.runnable(d) && a.current(now) {

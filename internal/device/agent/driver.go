@@ -51,6 +51,21 @@ type Stopper interface {
 	Stop(command *Command)
 }
 
+// Waker is for a Driver that can tell when a command has ended, so that the next need not wait for a poll.
+type Waker interface {
+	// WakeWith gives it a function that sends the agent a Wake, from any goroutine.
+	WakeWith(wake func())
+}
+
+// Wake has an agent poll its driver.
+type Wake struct{}
+
+// Joiner is a Reporter through which a driver can begin several of a window's commands as one.
+type Joiner interface {
+	Waiting(running *Command, most int) []*Command
+	Join(running *Command, count int) bool
+}
+
 // Describer is for a Driver whose devices say what they can run.
 type Describer interface {
 	// Target returns a device's present description, which nobody changes afterwards, or nil.
@@ -132,6 +147,8 @@ type Command struct {
 	Payload *reprisev1.Payload
 	// MayEndEarly says that the rules in force know an error that begins with model.NoTimeLeft.
 	MayEndEarly bool
+	// Joined says that it was begun with an earlier command. It is set before Start.
+	Joined bool
 
 	startBy   *atomic.Int64
 	startedAt model.Time

@@ -40,7 +40,7 @@ func (a *Agent) depart() {
 func (a *Agent) idleDevices() (idle []int) {
 	busy := make([]bool, len(a.devices))
 	for _, w := range a.windows {
-		busy[w.Device] = busy[w.Device] || w.running != nil || !w.runsFreely && len(w.unsaved)+w.results > 0
+		busy[w.Device] = busy[w.Device] || w.running != nil || w.owes() || !w.runsFreely && len(w.unsaved)+w.results > 0
 	}
 	for i := range busy {
 		if !busy[i] {

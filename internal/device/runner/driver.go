@@ -23,6 +23,7 @@ type Driver struct {
 	news    []func(agent.Reporter)
 	late    []*late
 	workers sync.WaitGroup
+	wake    func()
 }
 
 type device struct {
@@ -34,20 +35,30 @@ type device struct {
 	announced []byte
 	// spent is the latest window that has ended early for its commands.
 	spent *agent.Window
+	// succeeded is the latest command that did.
+	succeeded turn
 
 	down bool
 	// backAt is when a device that is down recovers by itself, or 0.
 	backAt model.Time
 }
 
+type turn struct {
+	window *agent.Window
+	number uint64
+}
+
 // New returns a driver whose devices are all up.
 func New(provider string, devices []*reprisev1.Device) *Driver {
-	d := &Driver{provider: provider}
+	d := &Driver{provider: provider, wake: func() {}}
 	for _, description := range devices {
 		d.devices = append(d.devices, &device{description: description})
 	}
 	return d
 }
+
+// WakeWith implements agent.Waker.
+func (d *Driver) WakeWith(wake func()) { d.wake = wake }
 
 // Close stops every running command and waits for it. Call it once the agent has stopped.
 func (d *Driver) Close() {
@@ -101,6 +112,9 @@ func (dev *device) report(t *Task, to agent.Reporter, announced *[]byte) (finish
 	if outcome != nil && t.Command.MayEndEarly && model.EndsWindow(outcome.Flags, outcome.Payload) {
 		dev.spent = t.Command.Window
 	}
+	if outcome != nil && outcome.Flags&(model.FlagError|model.FlagTimeout) == 0 {
+		dev.succeeded = turn{t.Command.Window, t.Command.Number}
+	}
 	return outcome != nil
 }
 
@@ -118,15 +132,19 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 		return // the next poll says so
 	}
 	t := newTask(now, command, dev.description)
+	t.afterFailure = command.Number > 1 && dev.succeeded != turn{command.Window, command.Number - 1}
 	if dev.task = t; dev.spent == command.Window {
 		t.Fail(errSpent)
 		return
 	}
 	d.workers.Go(func() {
+		defer d.wake()
 		dev.busy.Lock()
 		defer dev.busy.Unlock()
 		defer t.failOnPanic()
-		t.AwaitNews(t.ctx)
+		if !command.Joined {
+			t.AwaitNews(t.ctx)
+		}
 		if t.ctx.Err() == nil && t.Left() > 0 {
 			t.waited.Store(int64(t.Elapsed()))
 			run(t)
@@ -155,6 +173,7 @@ func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 		}
 		if dev.task != nil {
 			dev.task.agentPulse.beat()
+			dev.task.runErrand(report)
 			progress.WakeBy(now + model.Time(PollInterval))
 		}
 		progress.WakeBy(dev.backAt)

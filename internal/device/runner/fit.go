@@ -91,7 +91,7 @@ var errSpent = errors.New(model.NoTimeLeft + "an earlier command needed more tim
 func (t *Task) failIfOverlong(now model.Time) {
 	window, shots := t.Command.Window, int(t.Shots.Load())
 	late, _ := t.lateness()
-	if now < window.End || t.waited.Load() < 0 || !t.isSlight(late+t.StoodStill()) || !t.Whole.Load() && shots > 0 {
+	if now < window.End || t.Shared.Load() || t.waited.Load() < 0 || !t.isSlight(late+t.StoodStill()) || !t.Whole.Load() && shots > 0 {
 		return
 	}
 	cause := fmt.Sprintf("the command needs more than its window of %.4g s", t.length.Seconds())

@@ -18,6 +18,7 @@ type Request struct {
 	Shots   int             `json:"shots"`
 	Stream  bool            `json:"stream"`
 	Packed  bool            `json:"packed"`
+	Follows bool            `json:"follows"`
 	Inputs  qasm.Inputs     `json:"-"`
 	// Circuit parses the program of a command to a quantum device, once for all its rows.
 	Circuit func() (*qasm.Program, error) `json:"-"`
@@ -40,7 +41,7 @@ func (t *Task) Request() (r Request, err error) {
 		Given map[string]any `json:"inputs"`
 	}
 	if err := DecodeStrictly([]byte(t.Command.Payload.GetJson()), &decoded); err != nil {
-		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs, stream and packed: %w", err)
+		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs, stream, packed and follows: %w", err)
 	}
 	r = decoded.Request
 	r.Circuit = sync.OnceValues(func() (*qasm.Program, error) {

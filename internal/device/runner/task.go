@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
@@ -31,6 +33,13 @@ type Task struct {
 	// rowsTogether is how many rows must all finish for any to be kept. With byRow, a sweep's rows are fitted to the window singly.
 	rowsTogether atomic.Int64
 	byRow        atomic.Bool
+	// Shared says that other circuits are running with it, so that its length proves nothing.
+	Shared atomic.Bool
+	// RowsAhead says that the device has run the sweep's next row already.
+	RowsAhead atomic.Bool
+	// afterFailure says that the command before it in its window did not succeed.
+	afterFailure bool
+	errand       atomic.Pointer[func(agent.Joiner)]
 
 	// Answers count until cancel ends ctx. The device is to work until that, or stop, ends work.
 	ctx, work    context.Context
@@ -177,5 +186,24 @@ func (t *Task) Sleep(d time.Duration) {
 	select {
 	case <-time.After(d):
 	case <-t.ctx.Done():
+	}
+}
+
+// SleepExactly takes a thread for the last moment, while the command is short. An idle runtime's timers are up to a millisecond late, which is longer than a small circuit.
+func (t *Task) SleepExactly(d time.Duration) {
+	const coarse, short = 2 * time.Millisecond, 10 * time.Millisecond
+	if d > 0 && t.Elapsed()+d > short {
+		t.Sleep(d)
+		return
+	}
+	end := time.Now().Add(d)
+	if d > coarse {
+		t.Sleep(d - coarse)
+	}
+	if left := time.Until(end); left > 0 && t.ctx.Err() == nil {
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(left)))) // A signal only ends it early.
+	}
+	if left := time.Until(end); left > 0 {
+		t.Sleep(left)
 	}
 }

@@ -47,7 +47,7 @@ func (t *task) run() {
 	}
 	value, err := t.execute()
 	if err == nil {
-		t.Sleep(t.ahead())
+		t.SleepExactly(t.ahead())
 		err = t.answerValue(model.FlagLast, 0, value)
 	}
 	if err != nil {
@@ -72,7 +72,7 @@ func (t *task) finishShot(streamed any) error {
 // keepPace sleeps while the simulator is ahead. Reading the clock costs more than a small circuit's shot, so quick shots share a look.
 func (t *task) keepPace() {
 	if ahead := t.ahead(); ahead >= runner.PollInterval {
-		t.Sleep(ahead)
+		t.SleepExactly(ahead)
 	}
 	const lookEvery, mostUnlooked = 100 * time.Microsecond, 64
 	each := max(t.Elapsed()/time.Duration(t.taken), seconds(t.settings.shotSeconds), 1)

@@ -20,7 +20,7 @@ const (
 )
 
 // programFiles make up the program of a script's job.
-var programFiles = []string{"script.star", "session.star", "windows.star", "sweeps.star"}
+var programFiles = []string{"script.star", "session.star", "flights.star", "windows.star", "sweeps.star"}
 
 // Planned reports whether a job is an array or a schedule, or waits for others.
 func Planned(spec *reprisev1.JobSpec) bool {

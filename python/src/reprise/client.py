@@ -36,7 +36,7 @@ from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
 # The language has no load, so they are joined.
-_SESSION_FILES = (_SESSION_PROGRAM, "windows.star", "sweeps.star", "door.star")
+_SESSION_FILES = (_SESSION_PROGRAM, "flights.star", "windows.star", "sweeps.star", "door.star")
 _DEFAULT_MEMORY_MIB = 256
 # Stands for seed=0, since the API takes 0 for the job's number. The reprise command sends the same.
 _ZERO_SEED = 1 << 53

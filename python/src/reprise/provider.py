@@ -135,6 +135,8 @@ class Device(ABC):
     """
 
     isolated = False
+    together = 0
+    """How many circuits ``run_together`` takes as one job. Set it if each job has a cost, such as a vendor's queue."""
 
     def __init__(
         self,
@@ -154,6 +156,14 @@ class Device(ABC):
     @abstractmethod
     def run(self, command: Command) -> object:
         """Carries out one command, and returns :class:`Sampled` or any JSON value. An exception fails only it."""
+
+    def run_together(self, commands: Sequence[Command]) -> Sequence[Sampled | Exception]:
+        """Stands in for ``run`` if several circuits are next, with the same ``shots`` and ``stream``.
+
+        It runs the first so many, and returns the shots or the error of each of those. The rest come again.
+        An exception says that the first has failed, and that none has run.
+        """
+        raise NotImplementedError("a device that sets together needs run_together")
 
     def check(self) -> Status:
         """Is called about once a second, even during ``run``, and after ``run`` fails.
@@ -345,10 +355,14 @@ def _last_line(call: Json, work: Callable[[], bytes]) -> bytes:
         return _done(call, {"shot_seconds": refusal.args[0]})
     except BaseException as error:  # A panic in Rust is no Exception.
         _log.debug("%s of %s failed", call["call"], call["device"], exc_info=True)
-        text = ""
-        with suppress(Exception):
-            text = str(getattr(error, "message", None) or error)
-        return _done(call, {"error": text[:2000].encode(errors="replace").decode() or type(error).__name__})
+        return _done(call, _failure(error))
+
+
+def _failure(error: BaseException) -> Json:
+    text = ""
+    with suppress(Exception):
+        text = str(getattr(error, "message", None) or error)
+    return {"error": text[:2000].encode(errors="replace").decode() or type(error).__name__}
 
 
 def _carry_out(device: Device, call: Json, abandoned: threading.Event, write: Write) -> bytes:
@@ -357,6 +371,10 @@ def _carry_out(device: Device, call: Json, abandoned: threading.Event, write: Wr
             device._adopt(call["state"])
         command = Command(call, abandoned, write)
         command.check()  # This process may have been paused since the agent wrote.
+        if others := [Command(each, abandoned, write) for each in call.get("others", ())]:
+            results = device.run_together([command, *others])
+            said = [{"sampled": list(each.shots)} if isinstance(each, Sampled) else _failure(each) for each in results]
+            return _done(call, {"results": said})
         try:
             outcome = device.run(command)
         finally:
@@ -389,4 +407,4 @@ def _misfit(cause: str, fit: int) -> RepriseError:
     return RepriseError(f"{cause}; shots that fit: {fit}" if fit else f"{cause}; not one shot fits")
 
 
-_DECLARED = ("name", "domain", "size", "streams")
+_DECLARED = ("name", "domain", "size", "streams", "together")

@@ -1,5 +1,5 @@
 # Holds device time for a client, and runs its commands in order. Every outcome
-# is a reply, and so is in this job's log. It is joined with windows.star, sweeps.star, and with the main of door.star or script.star.
+# is a reply, and so is in this job's log. It is joined with flights.star, windows.star, sweeps.star, and with the main of door.star or script.star.
 #
 # Requests                                           Replies, under the request's tag
 #   {"hold": true}                                     {"window": {...}} or {"error": ...}
@@ -80,8 +80,10 @@ def no_progress():
     return dict(done = 0, cuts = [], number = None, left_out = 0, parts = 0, spare = False, covered = 0, sums = None, singly = False, bare = False, noisy = False, shots = [], distrusted = [], size = 0)
 
 def tasks_of(request):
-    """A request may have thousands, so each gets the rest of its entries only as it is begun."""
-    return [dict(index = request.value["first"] + i, command = c) for i, c in enumerate(json.decode(request.value["commands"])) if c]
+    """A request may have thousands, so each gets the rest of its entries only as it is begun. Its "bytes" are their mean."""
+    commands = json.decode(request.value["commands"])
+    each = len(request.value["commands"]) // max(len(commands), 1)
+    return [dict(index = request.value["first"] + i, command = c, bytes = each) for i, c in enumerate(commands) if c]
 
 def begun(task):
     """A task asks for at "most" so many of its command's shots at once, which may grow back to "regain". It is "oversized" if one of them fits in no reply.
@@ -257,6 +259,8 @@ def runs_once(args):
 
 def send_piece(args, task, window, shots, **options):
     task.update(device = window.device, asked = shots, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
+    if task["follows"]:  # an earlier language lacks the name
+        options["follows"] = True
     return run(window, task["command"]["program"], shots = shots, wait = False, once = runs_once(args), **options)
 
 def has_more_turns(args, request):
@@ -453,112 +457,31 @@ def cancelled_meanwhile(state, request):
         else:
             put_off(state, m)
 
-def start_task(state, args, request, task):
-    """Starts a task's next piece. Returns its command's number, and how many shots it asks for."""
-    if not is_sweep(task):
-        return start_piece(args, request, task, state["window"]), task["asked"]
-    ahead = max(state["pace"] * AHEAD_SECONDS, 0 if "once" in args else STREAMED_IN_FLIGHT)
-    return start_rows(args, task, state["window"], int(ahead)), task["rows"] * task["asked"]
-
-def await_outcome(state, request, task, command):
-    """Takes a piece's shots or rows, and returns its last message, or None if the request is cancelled."""
-    while True:
-        m = recv()
-        if m.kind == "message" and m.value == {"hold": True}:
-            answer_hold(state, m, None)  # the commands may wait for days
-        elif m.kind == "message" and m.value == {"cancel": True}:
-            cancel_queued(state, m.tag)
-            if m.tag == request.tag:
-                return None
-        elif m.kind != "result" and m.kind != "timeout":
-            put_off(state, m)
-        elif m.command != command:
-            continue
-        elif m.last:
-            return m
-        elif is_sweep(task):
-            take_row(request, task, m)
-            state.update(used = True, seen = task["device"])
-        else:
-            take_shot(request, task, m)
-
-def run_piece(state, args, request, task):
-    """Runs a piece of a task in the present window. Returns "again", "answered" or "cancelled".
-
-    Nothing is sent behind it, since a device would run that ahead of a piece that has to be split or repeated.
-    """
-    window, began, state["stay"] = state["window"], now(), None
-    if cancelled_meanwhile(state, request):
-        return "cancelled"
-    if is_under_way(task) and task["device"] != window.device:
-        task["moves"] += 1
-        if task["moves"] >= ATTEMPTS:
-            answer(request, task, error = state["lost"] or "revoked")
-            return "answered"
-    command, shots = start_task(state, args, request, task)
-    is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
-    m = await_outcome(state, request, task, command)
-    if not m:
-        if args["renew"]:
-            let_go(state, args, "cancelled")  # only that stops the device
-        return "cancelled"
-    if m.error not in WINDOW_LOST or (is_sweep(task) and task["done"] > task["before"]):
-        note_open(state)
-        state["used"] = True
-    error = "device_timeout" if m.kind == "timeout" else m.error
-    if is_remnant and error and ("its window" in error or (error == "window_ended" and not state["used"])):
-        error, state["cramped"] = "window_ended", True
-
-    # The command that meets a window's end is not to blame if others had its time.
-    again = take_outcome(args, request, task, m, error, counts = not (state["used"] and error == "window_ended"))
-    if not again and error not in TRANSIENT:
-        state["seen"] = window.device
-    if error in WINDOW_LOST:
-        let_go(state, args, error)
-    elif task["done"]:
-        state["pace"] = shots / max(now() - max(began, state["start"]), MOMENT)
-    if again and is_under_way(task) and (error == "window_ended" or error not in WINDOW_LOST):
-        state["stay"] = window.device
-    return "again" if again else "answered"
-
-def run_tasks(state, args, request, tasks):
-    """Returns the tasks for which there was no window, and why."""
-    at = 0
-    while at < len(tasks):
-        stand_down(state, args)
-        error = hold(state, args, request)
-        if not error and request.value.get("device") not in (None, state["window"].device):
-            error = "revoked"  # the window that the client saw is gone, so "then" applies
-        if error:
-            state["stay"] = None
-            return tasks[at:], error
-        tasks[at] = begun(tasks[at])
-        end = run_piece(state, args, request, tasks[at])
-        if end == "cancelled":
-            return tasks[at:], end
-        if end == "answered":
-            tasks[at] = None  # which frees its memory
-            at += 1
-    return [], None
-
-def run_batch(state, args, request):
+def tasks_to_run(request, part):
+    """Returns those of a part of a request's batch, the first last."""
     tasks = []
-    for task in tasks_of(request):
+    for task in tasks_of(part):
         if "begun" in task["command"] and begun(task)["done"] == all_shots(task):
             answer(request, begun(task))
         else:
             tasks.append(task)
-    tasks, error = run_tasks(state, args, request, tasks)
+    return tasks[::-1]
+
+def run_batch(state, args, request):
+    tasks = tasks_to_run(request, request)
+    error = run_tasks(state, args, request, tasks)
     if tasks and error != "cancelled" and "then" in request.value:
         after, renewing = new_state(state["backlog"], state["seen"]), dict(args, renew = True, at = None, idle = 0, seconds = request.value["then"])
         renewing.update(device = request.value.get("device", args["device"]), queue = request.value.get("queue", {"needs": {}}))
         after["absent"] = state["absent"]
-        tasks, error = run_tasks(after, renewing, request, tasks)
+        error = run_tasks(after, renewing, request, tasks)
         state["absent"] = after["absent"]
         leave(after, renewing, "idle")
-    for task in tasks:
-        answer(request, begun(task), error = error)
+    while tasks:
+        answer(request, begun(tasks.pop()), error = error)
     retire(request)
+    if request.value.get("alone") and args["renew"] and not request.value.get("later"):  # its client may never close the session
+        leave(state, args, "closed")
 
 def leave_for_good(state, args):
     """Is for a session whose job goes on, and would otherwise keep a window that is still being booked."""

@@ -12,7 +12,7 @@ def is_sweep(task):
     return "rows" in task["command"]
 
 def all_shots(task):
-    return task["command"]["rows"] * task["command"]["shots"]
+    return task["command"].get("rows", 1) * task["command"]["shots"]
 
 def start_rows(args, task, window, ahead):
     """Runs whole "rows" with about so many shots in all, or else part of one row."""

@@ -14,7 +14,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -33,7 +33,8 @@ from .natives import Natives
 from .target import describe
 from .translation import Translation
 
-_LONGEST_POLL_S = 0.5
+# A service is asked about a job at first after so long, and then less often the longer it takes.
+_LOCAL_POLL_S, _REMOTE_POLL_S, _LONGEST_POLL_S = 0.001, 0.06, 0.5
 _FETCH_RETRIES = 3
 # Together well within the 30 s that the kit waits for a check.
 _STATUS_RETRIES, _STATUS_PAUSE_S = 5, 2.0
@@ -53,6 +54,8 @@ class BackendDevice(provider.Device):
     A circuit that is native already runs as it is. Any other is translated without optimising, on the same qubits if
     it names physical ones. One of a mitigated estimate fails if it would have to be routed.
     ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
+    Up to ``together`` circuits that are next go as one job. It defaults to the backend's ``max_circuits``, if that is a
+    number, the backend is no local simulator, and ``run`` is not overridden.
     ``qubits`` defaults to the backend's, or to 24 if it states none.
     ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is one of Qiskit's
     local simulators, with neither it nor this class extended. Such a one follows every change, and runs in this
@@ -67,6 +70,7 @@ class BackendDevice(provider.Device):
         qubits: int | None = None,
         shot_seconds: float | None = None,
         isolated: bool | None = None,
+        together: int | None = None,
         **run_options: object,
     ) -> None:
         if not isinstance(backend, BackendV2):
@@ -74,6 +78,9 @@ class BackendDevice(provider.Device):
         self._isolated_unasked = isolated is None and type(self) is BackendDevice and _is_local_simulator(backend)
         super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated or self._isolated_unasked)
         self.backend, self._run_options = backend, run_options
+        if together is None and type(self).run is BackendDevice.run and not _is_simulator(backend):
+            together = backend.max_circuits
+        self.together = int(together or 0)
         if shot_seconds is None:
             shot_seconds = getattr(backend, "default_rep_delay", None) or 0
         self._shot_seconds = shot_seconds
@@ -131,21 +138,57 @@ class BackendDevice(provider.Device):
         return self.backend.status()
 
     def run(self, command: provider.Command) -> object:
-        memory = {"memory": True} if command.stream and "memory" in self.backend.options else {}
+        circuit, _ = self._prepared(command)
+        result = _awaited(self._start(circuit, command), command, self._least_poll)
+        if not result.success:
+            raise QiskitError(str(result.status))
+        return self._sampled(result.data(0), command)
+
+    def run_together(self, commands: Sequence[provider.Command]) -> Sequence[provider.Sampled | Exception]:
+        first, prepared = commands[0], [self._prepared(commands[0])]
+        with suppress(Exception):  # That one fails in its own turn.
+            seconds = prepared[0][1]
+            for command in commands[1:]:
+                circuit, length = self._prepared(command)
+                first.check(seconds := seconds + length)
+                prepared.append((circuit, length))
+        first.check()
+        try:
+            result = _awaited(self._start([circuit for circuit, _ in prepared], first), first, self._least_poll)
+            return [self._nth_of(result, n, command) for n, command in enumerate(commands[: len(prepared)])]
+        except Exception as error:  # Any of them may have run.
+            return [error] * len(prepared)
+
+    def _nth_of(self, result: Any, position: int, command: provider.Command) -> provider.Sampled | Exception:
+        try:
+            return self._sampled(result.data(position), command)
+        except Exception as error:
+            return error
+
+    def _memory(self, command: provider.Command) -> Json:
+        return {"memory": True} if command.stream and "memory" in self.backend.options else {}
+
+    def _prepared(self, command: provider.Command) -> tuple[QuantumCircuit, float]:
+        """Returns a command's native circuit and the seconds of a shot, unless it is too large or too long."""
         measured, bits = set(written_bits(command.circuit["instructions"])), command.circuit["bits"]
-        kept = command.shots if memory else min(command.shots, 1 << len(measured))
+        kept = command.shots if self._memory(command) else min(command.shots, 1 << len(measured))
         if kept * bits > _MAX_RESULT_BITS:
             raise provider._misfit("the result would take too much of the device's memory", _MAX_RESULT_BITS // bits)
         circuit = self._native(command.circuit, command.id, IN_PLACE_MARK in command.program, command)
-        command.check(self._shot_seconds + self._duration(circuit))
-        job = self.backend.run(circuit, **(self._run_options | {"shots": command.shots} | memory))
-        result = _awaited(job, command)
-        if not result.success:
-            raise QiskitError(str(result.status))
-        data = result.data(0)
-        if "counts" not in data and not measured:
+        command.check(seconds := self._shot_seconds + self._duration(circuit))
+        return circuit, seconds
+
+    def _start(self, circuits: QuantumCircuit | list[QuantumCircuit], first: provider.Command) -> JobV1:
+        return self.backend.run(circuits, **(self._run_options | {"shots": first.shots} | self._memory(first)))
+
+    @property
+    def _least_poll(self) -> float:
+        return _LOCAL_POLL_S if _is_simulator(self.backend) else _REMOTE_POLL_S
+
+    def _sampled(self, data: Json, command: provider.Command) -> provider.Sampled:
+        if "counts" not in data and not list(written_bits(command.circuit["instructions"])):
             data = {"counts": {"0x0": command.shots}}
-        shots = data.get("memory") if memory else None
+        shots = data.get("memory") if self._memory(command) else None
         if shots is None:
             # The backend keeps no order. A sorted one would look like a drift that never happened.
             shots = list(Counter(data["counts"]).elements())
@@ -173,10 +216,14 @@ class BackendDevice(provider.Device):
 def _is_local_simulator(backend: BackendV2) -> bool:
     """Equipment may hold a simulator as its model, or extend one for its target, and would be cut off by a fork."""
     is_stock = type(backend).__module__.partition(".")[0] in _SIMULATORS_PACKAGES and "run" not in vars(backend)
-    return is_stock and any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(backend).__mro__)
+    return is_stock and _is_simulator(backend)
 
 
-def _awaited(job: JobV1, command: provider.Command) -> Any:
+def _is_simulator(backend: BackendV2) -> bool:
+    return any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(backend).__mro__)
+
+
+def _awaited(job: JobV1, command: provider.Command, least_poll: float = _LOCAL_POLL_S) -> Any:
     """A job keeps the device until it is known to have ended, so that no two ever run at once."""
     began, cancelled, failures = time.monotonic(), False, 0
     fetched: list[Any] = []
@@ -201,7 +248,8 @@ def _awaited(job: JobV1, command: provider.Command) -> Any:
             if not failures:
                 _log.warning("cannot tell whether command %s has ended; asking on", command.id, exc_info=True)
             failures, unanswered = failures + 1, unanswered + 1
-        pause = min(0.001 * 2 ** min(failures, 10) + (time.monotonic() - began) / 20, _LONGEST_POLL_S)
+        least = max(least_poll, _LOCAL_POLL_S * 2 ** min(failures, 10))
+        pause = min(least + (time.monotonic() - began) / 20, _LONGEST_POLL_S)
         if command.abandoned.is_set():
             if not cancelled:
                 with suppress(Exception):  # It is tried again.

@@ -1,0 +1,67 @@
+# Lists of circuits
+
+## The problem
+
+A list of 2,000 small circuits held a device for 20 s to run 0.4 s of shots. Its commands' times showed one in flight, since [a second could overtake the first](bugs/a-split-command-was-overtaken.md).
+A vendor's backend got each circuit and row as a job of its own, 64 of them for one corrected value.
+
+## Sending ahead
+
+| Option | Why not, or why |
+|---|---|
+| A sweep whose rows carry different circuits | It needs no new rule. But a circuit would no longer be a command, for `commands`, `why`, a provider's ids and evidence. |
+| Send ahead only if the client says that order does not matter | Sessions promise order, and a raw session's lists would stay slow. |
+| **A command may say that it `follows`, and the device then passes over it if the one before failed** | The session tries the failed one again, and sends the rest again behind it. Those have not run. |
+
+Only the last was built. It is part of semantics 6. A session learns from its first outcome whether its language has it, so its first command goes alone. An earlier release's agent refuses the key before
+it runs anything, and the session then sends singly.
+
+**How many.** Two, and two more for each outcome of the last 30 ms. That needs no estimate of a circuit's length: a slow device has one command waiting, a quick one some hundreds, and a failure starts again from two.
+The bound matters because a dead agent leaves every command that it may have begun unknown, and none of those is sent again. A flight also stays within the rest of the window at the pace so far, and within what the mailbox holds.
+Only a piece that is its whole command is followed, since a success of any other leads to more pieces.
+
+**The agent** polled its driver each millisecond, and an idle Go program's timers are up to another late. That was ten times a small circuit. A command's end now wakes the agent, and a short command sleeps its last 2 ms in a system call.
+My first version of that looped until the clock had passed, and never ended under a fake clock. The second let a row end up to 2 ms before its shots' time, which a test of bookings caught.
+
+## Writing a circuit
+
+Qiskit's exporter builds a tree for each instruction, and compares each angle with 512 fractions. Its text cannot change, since scripts' records have its hash. So the exporter still writes the declarations and definitions, once for each shape of
+registers and gates, and `plain.py` adds the instructions. Tests compare the two on every standard gate, and on angles near each fraction. Defining a gate moves the counter by which Qiskit names circuits, so a cache would have
+made a resumed script's names differ. The counter is put back, and a script of the earlier edition keeps the exporter for such circuits.
+
+## A vendor's jobs
+
+| Question | Answer | Rejected |
+|---|---|---|
+| Who forms a job? | The kit, from the rest of a sweep and the commands that wait, once none has come for 10 ms | The session: it would need a new kind of command. |
+| How does a session know how many to send? | An outcome's key says. | The device's description: a script would have to record one more call, and raw sessions never ask. |
+| What keeps each circuit to one run? | The agent counts the waiting commands as begun before the job starts. It then hands each to the kit as soon as it is next, even while it stops, and the kit has its result. | Reading ahead without telling the agent: a stop or a crash would have called them never begun. |
+| How large is a job? | What fits nine tenths of the window's rest, by the target's durations or the last job's pace. With neither, 64 circuits. After a job that its window cut off, an eighth. | Always `max_circuits`: slow circuits without durations would never finish. |
+
+A circuit that cannot be prepared ends the job before it, and fails in its own turn. If the job itself fails, all its circuits get that error. A backend whose `max_circuits` is `None` still gets single circuits, as
+it may take no list. One corrected value now takes 2 jobs.
+
+## Measured
+
+`python/bench/lists.py` on a default local cluster, on a 32-core AMD EPYC virtual machine whose host was busy, three runs of each commit in turn. Each circuit has 100 shots. Aer has all cores and no noise, and the simulated device has noise and one core.
+Times before are ten times those of a tenth of the list. The changes were not timed apart.
+
+| Seconds | Before | Plain client | `reprise run` | Runner | Aer |
+|---|---|---|---|---|---|
+| 10,000 of 4 qubits | 41 to 45 | 7.3 to 13.6 | 8.8 to 10.5 | 9.2 to 11.3 | 10.0 to 27.7 |
+| 3,000 random ones of 2 to 6 qubits | 16 to 18 | 5.3 to 6.4 | | | 2.4 to 3.0 |
+| 300 of 1,400 gates | 18 to 28 | 5.6 to 6.8 | 6.4 to 7.7 | | 6.9 to 10.3 |
+| 200 of 14 qubits | 5.8 to 8.0 | 3.5 to 6.5 | | | 1.5 to 5.7 |
+| 2,000 pubs of a Sampler | 12 to 14 | 2.5, once | 2.4 to 3.9 | | 2.5, once |
+| Added to a round of `backend.run`, in ms | 9.8 to 11.0 | 5.0, once | 5.3 to 7.8 | 4.8 to 7.3 | |
+| Added to a round of a Sampler, in ms | 8.6 to 13.4 | 7.9, once | 8.0 to 11.0 | 7.3 to 11.8 | |
+
+The aims were 1.5 times Aer's time, and 5 ms a round. Random and wide circuits miss the first, and loops the second.
+
+## Limits
+
+- The device waits for a round trip after a session's first command, after a failure, between two batches, and between two of a vendor's jobs.
+- If an outcome or a shot finds the session's mailbox full, the device has not failed, so the next commands run before that one's second try.
+- An agent that is built on no kit, and ignores `follows`, lets commands overtake a failed one.
+- In a booking, a cancelled batch's flight still runs.
+- A vendor's job has at most 256 commands, or any number of rows up to `max_circuits`. Its circuits run again in a later window if a revocation cancels it.

@@ -35,7 +35,6 @@ func (o *Options) tend(ctx context.Context, api *gateway.Gateway, mesh *live.Nod
 		if !answered || control.GetLeader() == "" {
 			continue
 		}
-		tender.Stuck = heard.Stuck
 		if tender.Watch(topology, heard.All, tendEvery); control.Leader == o.ID.String() && tender.HasWork(topology) {
 			began := time.Now()
 			api.Tend(ctx, &tender)

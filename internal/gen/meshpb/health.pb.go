@@ -183,68 +183,6 @@ func (x *SlowWorkers) GetWorkers() []*SlowWorkers_Worker {
 	return nil
 }
 
-// From a lane's leader to its other replicas: the lead moves on the word of this worker or agent.
-type Heeded struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// Two workers said the same.
-	Backed        bool `protobuf:"varint,3,opt,name=backed,proto3" json:"backed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Heeded) Reset() {
-	*x = Heeded{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Heeded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Heeded) ProtoMessage() {}
-
-func (x *Heeded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Heeded.ProtoReflect.Descriptor instead.
-func (*Heeded) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Heeded) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *Heeded) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Heeded) GetBacked() bool {
-	if x != nil {
-		return x.Backed
-	}
-	return false
-}
-
 // Between a lane's leader and the follower that stands in for it: a message to or from an agent that cannot reach the leader.
 type Forwarded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -258,7 +196,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +208,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +221,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{4}
+	return file_reprise_mesh_v1_health_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Forwarded) GetAgent() uint32 {
@@ -326,7 +264,7 @@ type SlowWorkers_Worker struct {
 
 func (x *SlowWorkers_Worker) Reset() {
 	*x = SlowWorkers_Worker{}
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +276,7 @@ func (x *SlowWorkers_Worker) String() string {
 func (*SlowWorkers_Worker) ProtoMessage() {}
 
 func (x *SlowWorkers_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_health_proto_msgTypes[5]
+	mi := &file_reprise_mesh_v1_health_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,11 +330,7 @@ const file_reprise_mesh_v1_health_proto_rawDesc = "" +
 	"\x06Worker\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\x11R\x04left\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"H\n" +
-	"\x06Heeded\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06backed\x18\x03 \x01(\bR\x06backed\"~\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"~\n" +
 	"\tForwarded\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\rR\x05agent\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1d\n" +
@@ -416,19 +350,18 @@ func file_reprise_mesh_v1_health_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_health_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_reprise_mesh_v1_health_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_reprise_mesh_v1_health_proto_goTypes = []any{
 	(*Trouble)(nil),            // 0: reprise.mesh.v1.Trouble
 	(*Crew)(nil),               // 1: reprise.mesh.v1.Crew
 	(*SlowWorkers)(nil),        // 2: reprise.mesh.v1.SlowWorkers
-	(*Heeded)(nil),             // 3: reprise.mesh.v1.Heeded
-	(*Forwarded)(nil),          // 4: reprise.mesh.v1.Forwarded
-	(*SlowWorkers_Worker)(nil), // 5: reprise.mesh.v1.SlowWorkers.Worker
-	(*anypb.Any)(nil),          // 6: google.protobuf.Any
+	(*Forwarded)(nil),          // 3: reprise.mesh.v1.Forwarded
+	(*SlowWorkers_Worker)(nil), // 4: reprise.mesh.v1.SlowWorkers.Worker
+	(*anypb.Any)(nil),          // 5: google.protobuf.Any
 }
 var file_reprise_mesh_v1_health_proto_depIdxs = []int32{
-	5, // 0: reprise.mesh.v1.SlowWorkers.workers:type_name -> reprise.mesh.v1.SlowWorkers.Worker
-	6, // 1: reprise.mesh.v1.Forwarded.body:type_name -> google.protobuf.Any
+	4, // 0: reprise.mesh.v1.SlowWorkers.workers:type_name -> reprise.mesh.v1.SlowWorkers.Worker
+	5, // 1: reprise.mesh.v1.Forwarded.body:type_name -> google.protobuf.Any
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -447,7 +380,7 @@ func file_reprise_mesh_v1_health_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_health_proto_rawDesc), len(file_reprise_mesh_v1_health_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,9 +43,7 @@ type ReplicaMessage struct {
 	// An entry that the sender knows to be committed.
 	CommittedIndex uint64 `protobuf:"varint,8,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
 	CommittedTerm  uint64 `protobuf:"varint,9,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
-	// The sender is campaigning against a slow leader.
-	Takeover bool   `protobuf:"varint,10,opt,name=takeover,proto3" json:"takeover,omitempty"`
-	Term     uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
+	Term           uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
 	// Peers have shown the sender to hold all that it ever promised.
 	Proven bool `protobuf:"varint,18,opt,name=proven,proto3" json:"proven,omitempty"`
 	// The sender's disk is marked as having been there before the lane's first entry.
@@ -58,7 +56,7 @@ type ReplicaMessage struct {
 	Held uint64 `protobuf:"varint,22,opt,name=held,proto3" json:"held,omitempty"`
 	// What the packets lost on their way to the receiver are taken to add to a round trip.
 	LossDelay int64 `protobuf:"varint,23,opt,name=loss_delay,json=lossDelay,proto3" json:"loss_delay,omitempty"`
-	// The sender finds the leader of this term slow, and asks it for the lead.
+	// The sender, of the last release, finds the leader of this term slow, and asks it for the lead.
 	AsksIn uint64 `protobuf:"varint,24,opt,name=asks_in,json=asksIn,proto3" json:"asks_in,omitempty"`
 	// The receiver is to pass this message's append on to another follower.
 	Onward *Onward `protobuf:"bytes,25,opt,name=onward,proto3" json:"onward,omitempty"`
@@ -73,6 +71,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Repair
 	//	*ReplicaMessage_Diverged
 	//	*ReplicaMessage_Detour
+	//	*ReplicaMessage_Handover
 	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,13 +182,6 @@ func (x *ReplicaMessage) GetCommittedTerm() uint64 {
 		return x.CommittedTerm
 	}
 	return 0
-}
-
-func (x *ReplicaMessage) GetTakeover() bool {
-	if x != nil {
-		return x.Takeover
-	}
-	return false
 }
 
 func (x *ReplicaMessage) GetTerm() uint64 {
@@ -325,6 +317,15 @@ func (x *ReplicaMessage) GetDetour() *Detour {
 	return nil
 }
 
+func (x *ReplicaMessage) GetHandover() *Handover {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
@@ -357,6 +358,10 @@ type ReplicaMessage_Detour struct {
 	Detour *Detour `protobuf:"bytes,32,opt,name=detour,proto3,oneof"`
 }
 
+type ReplicaMessage_Handover struct {
+	Handover *Handover `protobuf:"bytes,190,opt,name=handover,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Probe) isReplicaMessage_Body() {}
@@ -370,6 +375,8 @@ func (*ReplicaMessage_Repair) isReplicaMessage_Body() {}
 func (*ReplicaMessage_Diverged) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Detour) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Handover) isReplicaMessage_Body() {}
 
 // Detour is a probe or a report on its way through a third replica.
 type Detour struct {
@@ -779,8 +786,10 @@ type ReplicaReport struct {
 	LeftForTerm uint64 `protobuf:"varint,22,opt,name=left_for_term,json=leftForTerm,proto3" json:"left_for_term,omitempty"`
 	// The sender has just heard a majority whose disks take writes, its own among them.
 	ReachesWriters bool `protobuf:"varint,23,opt,name=reaches_writers,json=reachesWriters,proto3" json:"reaches_writers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last release has none, and goes by reaches_writers.
+	Standing      *Standing `protobuf:"bytes,190,opt,name=standing,proto3" json:"standing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -925,6 +934,161 @@ func (x *ReplicaReport) GetReachesWriters() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+// How a replica would do as the leader. The fields are those of leads.Replica.
+type Standing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sick          bool                   `protobuf:"varint,1,opt,name=sick,proto3" json:"sick,omitempty"`
+	Delay         int64                  `protobuf:"varint,2,opt,name=delay,proto3" json:"delay,omitempty"`
+	Held          float64                `protobuf:"fixed64,3,opt,name=held,proto3" json:"held,omitempty"`
+	Cores         uint32                 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Standing) GetSick() bool {
+	if x != nil {
+		return x.Sick
+	}
+	return false
+}
+
+func (x *Standing) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *Standing) GetHeld() float64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Standing) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+// From a leader that has stopped proposing, to the other voters.
+type Handover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is to stand once its log ends where the leader's does.
+	Successor uint32 `protobuf:"varint,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// These are those of leads.Memory.
+	Moves         []uint32 `protobuf:"varint,4,rep,packed,name=moves,proto3" json:"moves,omitempty"`
+	Uncured       []int64  `protobuf:"varint,5,rep,packed,name=uncured,proto3" json:"uncured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Handover) GetSuccessor() uint32 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *Handover) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Handover) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Handover) GetMoves() []uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *Handover) GetUncured() []int64 {
+	if x != nil {
+		return x.Uncured
+	}
+	return nil
+}
+
 // Asks for the entries from an index that the sender cannot read from its own disk.
 type RepairRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -935,7 +1099,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1111,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[7]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1124,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RepairRequest) GetIndex() uint64 {
@@ -985,7 +1149,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1161,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[8]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1174,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Repair) GetEntries() []*RaftEntry {
@@ -1050,7 +1214,7 @@ type Diverged struct {
 
 func (x *Diverged) Reset() {
 	*x = Diverged{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1226,7 @@ func (x *Diverged) String() string {
 func (*Diverged) ProtoMessage() {}
 
 func (x *Diverged) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[9]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1239,7 @@ func (x *Diverged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diverged.ProtoReflect.Descriptor instead.
 func (*Diverged) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 // Onward is a leader's append on its way to one follower through another.
@@ -1093,7 +1257,7 @@ type Onward struct {
 
 func (x *Onward) Reset() {
 	*x = Onward{}
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1269,7 @@ func (x *Onward) String() string {
 func (*Onward) ProtoMessage() {}
 
 func (x *Onward) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[10]
+	mi := &file_reprise_mesh_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1282,7 @@ func (x *Onward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Onward.ProtoReflect.Descriptor instead.
 func (*Onward) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_reprise_mesh_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Onward) GetFrom() uint32 {
@@ -1160,7 +1324,7 @@ var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xfc\a\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xa0\b\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -1174,9 +1338,7 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"disk_stuck\x18\x1f \x01(\bR\tdiskStuck\x12\x12\n" +
 	"\x04beat\x18\a \x01(\x03R\x04beat\x12'\n" +
 	"\x0fcommitted_index\x18\b \x01(\x04R\x0ecommittedIndex\x12%\n" +
-	"\x0ecommitted_term\x18\t \x01(\x04R\rcommittedTerm\x12\x1a\n" +
-	"\btakeover\x18\n" +
-	" \x01(\bR\btakeover\x12\x12\n" +
+	"\x0ecommitted_term\x18\t \x01(\x04R\rcommittedTerm\x12\x12\n" +
 	"\x04term\x18\x11 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06proven\x18\x12 \x01(\bR\x06proven\x12\x18\n" +
 	"\afounded\x18\x13 \x01(\bR\afounded\x12\x18\n" +
@@ -1193,8 +1355,10 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x0erepair_request\x18\x0e \x01(\v2\x1e.reprise.mesh.v1.RepairRequestH\x00R\rrepairRequest\x121\n" +
 	"\x06repair\x18\x0f \x01(\v2\x17.reprise.mesh.v1.RepairH\x00R\x06repair\x127\n" +
 	"\bdiverged\x18\x10 \x01(\v2\x19.reprise.mesh.v1.DivergedH\x00R\bdiverged\x121\n" +
-	"\x06detour\x18  \x01(\v2\x17.reprise.mesh.v1.DetourH\x00R\x06detourB\x06\n" +
-	"\x04body\"g\n" +
+	"\x06detour\x18  \x01(\v2\x17.reprise.mesh.v1.DetourH\x00R\x06detour\x128\n" +
+	"\bhandover\x18\xbe\x01 \x01(\v2\x19.reprise.mesh.v1.HandoverH\x00R\bhandoverB\x06\n" +
+	"\x04bodyJ\x04\b\n" +
+	"\x10\v\"g\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x129\n" +
@@ -1226,7 +1390,7 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12\x1d\n" +
 	"\n" +
 	"least_term\x18\x02 \x01(\x04R\tleastTerm\x12\x16\n" +
-	"\x06survey\x18\x03 \x01(\bR\x06survey\"\xd7\x04\n" +
+	"\x06survey\x18\x03 \x01(\bR\x06survey\"\x8f\x05\n" +
 	"\rReplicaReport\x12\x1f\n" +
 	"\vprobe_stamp\x18\x01 \x01(\x03R\n" +
 	"probeStamp\x12\x1b\n" +
@@ -1252,7 +1416,20 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"saved_term\x18\x15 \x01(\x04R\tsavedTerm\x12\"\n" +
 	"\rleft_for_term\x18\x16 \x01(\x04R\vleftForTerm\x12'\n" +
-	"\x0freaches_writers\x18\x17 \x01(\bR\x0ereachesWriters\"%\n" +
+	"\x0freaches_writers\x18\x17 \x01(\bR\x0ereachesWriters\x126\n" +
+	"\bstanding\x18\xbe\x01 \x01(\v2\x19.reprise.mesh.v1.StandingR\bstanding\"^\n" +
+	"\bStanding\x12\x12\n" +
+	"\x04sick\x18\x01 \x01(\bR\x04sick\x12\x14\n" +
+	"\x05delay\x18\x02 \x01(\x03R\x05delay\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\x01R\x04held\x12\x14\n" +
+	"\x05cores\x18\x04 \x01(\rR\x05cores\"\x94\x01\n" +
+	"\bHandover\x12\x1c\n" +
+	"\tsuccessor\x18\x01 \x01(\rR\tsuccessor\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x14\n" +
+	"\x05moves\x18\x04 \x03(\rR\x05moves\x12\x18\n" +
+	"\auncured\x18\x05 \x03(\x03R\auncured\"%\n" +
 	"\rRepairRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xbb\x01\n" +
 	"\x06Repair\x124\n" +
@@ -1281,7 +1458,7 @@ func file_reprise_mesh_v1_replica_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_replica_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_mesh_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_mesh_v1_replica_proto_goTypes = []any{
 	(*ReplicaMessage)(nil),    // 0: reprise.mesh.v1.ReplicaMessage
 	(*Detour)(nil),            // 1: reprise.mesh.v1.Detour
@@ -1290,39 +1467,43 @@ var file_reprise_mesh_v1_replica_proto_goTypes = []any{
 	(*RaftSnapshot)(nil),      // 4: reprise.mesh.v1.RaftSnapshot
 	(*ReplicaProbe)(nil),      // 5: reprise.mesh.v1.ReplicaProbe
 	(*ReplicaReport)(nil),     // 6: reprise.mesh.v1.ReplicaReport
-	(*RepairRequest)(nil),     // 7: reprise.mesh.v1.RepairRequest
-	(*Repair)(nil),            // 8: reprise.mesh.v1.Repair
-	(*Diverged)(nil),          // 9: reprise.mesh.v1.Diverged
-	(*Onward)(nil),            // 10: reprise.mesh.v1.Onward
-	(*journalpb.Members)(nil), // 11: reprise.journal.v1.Members
-	(*journalpb.Absence)(nil), // 12: reprise.journal.v1.Absence
+	(*Standing)(nil),          // 7: reprise.mesh.v1.Standing
+	(*Handover)(nil),          // 8: reprise.mesh.v1.Handover
+	(*RepairRequest)(nil),     // 9: reprise.mesh.v1.RepairRequest
+	(*Repair)(nil),            // 10: reprise.mesh.v1.Repair
+	(*Diverged)(nil),          // 11: reprise.mesh.v1.Diverged
+	(*Onward)(nil),            // 12: reprise.mesh.v1.Onward
+	(*journalpb.Members)(nil), // 13: reprise.journal.v1.Members
+	(*journalpb.Absence)(nil), // 14: reprise.journal.v1.Absence
 }
 var file_reprise_mesh_v1_replica_proto_depIdxs = []int32{
-	10, // 0: reprise.mesh.v1.ReplicaMessage.onward:type_name -> reprise.mesh.v1.Onward
+	12, // 0: reprise.mesh.v1.ReplicaMessage.onward:type_name -> reprise.mesh.v1.Onward
 	2,  // 1: reprise.mesh.v1.ReplicaMessage.raft:type_name -> reprise.mesh.v1.RaftMessage
 	5,  // 2: reprise.mesh.v1.ReplicaMessage.probe:type_name -> reprise.mesh.v1.ReplicaProbe
 	6,  // 3: reprise.mesh.v1.ReplicaMessage.report:type_name -> reprise.mesh.v1.ReplicaReport
-	7,  // 4: reprise.mesh.v1.ReplicaMessage.repair_request:type_name -> reprise.mesh.v1.RepairRequest
-	8,  // 5: reprise.mesh.v1.ReplicaMessage.repair:type_name -> reprise.mesh.v1.Repair
-	9,  // 6: reprise.mesh.v1.ReplicaMessage.diverged:type_name -> reprise.mesh.v1.Diverged
+	9,  // 4: reprise.mesh.v1.ReplicaMessage.repair_request:type_name -> reprise.mesh.v1.RepairRequest
+	10, // 5: reprise.mesh.v1.ReplicaMessage.repair:type_name -> reprise.mesh.v1.Repair
+	11, // 6: reprise.mesh.v1.ReplicaMessage.diverged:type_name -> reprise.mesh.v1.Diverged
 	1,  // 7: reprise.mesh.v1.ReplicaMessage.detour:type_name -> reprise.mesh.v1.Detour
-	0,  // 8: reprise.mesh.v1.Detour.message:type_name -> reprise.mesh.v1.ReplicaMessage
-	3,  // 9: reprise.mesh.v1.RaftMessage.entries:type_name -> reprise.mesh.v1.RaftEntry
-	4,  // 10: reprise.mesh.v1.RaftMessage.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
-	11, // 11: reprise.mesh.v1.RaftEntry.members:type_name -> reprise.journal.v1.Members
-	11, // 12: reprise.mesh.v1.RaftSnapshot.members:type_name -> reprise.journal.v1.Members
-	12, // 13: reprise.mesh.v1.ReplicaProbe.absence:type_name -> reprise.journal.v1.Absence
-	11, // 14: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
-	12, // 15: reprise.mesh.v1.ReplicaReport.absence:type_name -> reprise.journal.v1.Absence
-	12, // 16: reprise.mesh.v1.ReplicaReport.saved_absence:type_name -> reprise.journal.v1.Absence
-	3,  // 17: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
-	4,  // 18: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
-	2,  // 19: reprise.mesh.v1.Onward.append:type_name -> reprise.mesh.v1.RaftMessage
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 8: reprise.mesh.v1.ReplicaMessage.handover:type_name -> reprise.mesh.v1.Handover
+	0,  // 9: reprise.mesh.v1.Detour.message:type_name -> reprise.mesh.v1.ReplicaMessage
+	3,  // 10: reprise.mesh.v1.RaftMessage.entries:type_name -> reprise.mesh.v1.RaftEntry
+	4,  // 11: reprise.mesh.v1.RaftMessage.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
+	13, // 12: reprise.mesh.v1.RaftEntry.members:type_name -> reprise.journal.v1.Members
+	13, // 13: reprise.mesh.v1.RaftSnapshot.members:type_name -> reprise.journal.v1.Members
+	14, // 14: reprise.mesh.v1.ReplicaProbe.absence:type_name -> reprise.journal.v1.Absence
+	13, // 15: reprise.mesh.v1.ReplicaReport.members:type_name -> reprise.journal.v1.Members
+	14, // 16: reprise.mesh.v1.ReplicaReport.absence:type_name -> reprise.journal.v1.Absence
+	14, // 17: reprise.mesh.v1.ReplicaReport.saved_absence:type_name -> reprise.journal.v1.Absence
+	7,  // 18: reprise.mesh.v1.ReplicaReport.standing:type_name -> reprise.mesh.v1.Standing
+	3,  // 19: reprise.mesh.v1.Repair.entries:type_name -> reprise.mesh.v1.RaftEntry
+	4,  // 20: reprise.mesh.v1.Repair.snapshot:type_name -> reprise.mesh.v1.RaftSnapshot
+	2,  // 21: reprise.mesh.v1.Onward.append:type_name -> reprise.mesh.v1.RaftMessage
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_replica_proto_init() }
@@ -1338,6 +1519,7 @@ func file_reprise_mesh_v1_replica_proto_init() {
 		(*ReplicaMessage_Repair)(nil),
 		(*ReplicaMessage_Diverged)(nil),
 		(*ReplicaMessage_Detour)(nil),
+		(*ReplicaMessage_Handover)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1345,7 +1527,7 @@ func file_reprise_mesh_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_replica_proto_rawDesc), len(file_reprise_mesh_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,9 +16,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
+	"github.com/reprise-grid/reprise/internal/journal/leads"
 	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
+	"github.com/reprise-grid/reprise/internal/journal/zones"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -42,6 +44,9 @@ type Settings struct {
 	HeavyBytesPerS int
 	// MemoryBytes is the node's budget, which bounds the jobs that it admits while it leads the control lane. 0 means no limit.
 	MemoryBytes int64
+	// Cores and Pretended are as in leads.Holdings.
+	Cores     int
+	Pretended func(model.LaneID) int
 	// ClockID is as in the node's clock samples.
 	ClockID uint64
 	// Earlier, unless 0, is a semantics version to serve under. Only the simulator sets it, to write a journal to upgrade from.
@@ -63,8 +68,9 @@ type Config struct {
 	Configured []model.NodeID
 	// Callers are the workers that the node knows as witnesses.
 	Callers *witness.Callers
-	// Elder is as in replica.Config.
-	Elder bool
+	// Holdings and Elder are as in replica.Config.
+	Holdings *leads.Holdings
+	Elder    bool
 }
 
 // Lane is the actor at a LanePort.
@@ -127,7 +133,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	l.log.Raft = replica.New(env, replica.Config{
 		Lane: cfg.ID, Log: cfg.Log, Founders: logbook.NodeIDs(cfg.Topology.Lanes[cfg.ID].Founders),
 		Applied: l.log.Ledger.Index, Begun: cfg.Topology.Lanes[cfg.ID].Moved, Elder: cfg.Elder, Objection: cfg.Objection,
-		Recovered: cfg.Recovered[cfg.ID], Tap: tap,
+		Recovered: cfg.Recovered[cfg.ID], Tap: tap, Holdings: cfg.Holdings,
 	}, l)
 	l.adopt(cfg.Topology)
 	l.announceTopology()
@@ -143,7 +149,11 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.log.Topology = topology
 	replicas := logbook.NodeIDs(topology.Lanes[l.log.Lane].Replicas)
 	l.log.Raft.SetMembers(replicas)
-	l.log.Raft.SetPreferred(replicas[0])
+	// A drained node that has not been replaced is given no lead, but may keep one.
+	zone := slices.DeleteFunc(slices.Clone(zones.Leaders(topology, l.log.Replicas())), func(id uint32) bool {
+		return id != uint32(l.env.Self().Node) && slices.Contains(topology.Drained, id)
+	})
+	l.log.Raft.SetPreferred(replicas[0], logbook.NodeIDs(zone)...)
 	l.nameWitnesses()
 	l.log.Raft.UseCouriers(cmp.Or(l.config.CourierBytesPerS, defaultCourierBytesPerS))
 	l.log.Raft.SetHeavy(l.config.HeavyBytesPerS)
@@ -265,7 +275,7 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 		}
 	case *meshpb.Stranded:
 		if from.Node.Role() == model.Journal {
-			l.links.Receive(m)
+			l.links.Hear(m)
 			l.findWay(model.NodeID(m.Node))
 		}
 	case *meshpb.FindCheckpoint:
@@ -283,7 +293,7 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 			l.vitals.noteTrouble(from.Node, m, l.env.Uptime())
 		}
 	default:
-		return from.Node.Role() == model.Journal && l.links.Receive(msg) || l.receiveAboutPacks(from, msg)
+		return l.receiveAboutPacks(from, msg)
 	}
 	return true
 }

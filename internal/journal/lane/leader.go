@@ -56,7 +56,6 @@ func (l *Lane) beginTerm() {
 	} else {
 		l.leader.duties = newDataDuties(l, answers, writer)
 	}
-	l.links.Lead()
 	l.env.Send(l.env.Self(), leaderTick{writer.Term})
 	l.announceLead()
 	l.env.Log().Info("leading", "lane", l.log.Lane, "term", writer.Term)
@@ -89,7 +88,7 @@ func (l *Lane) receiveAsLeader(from actor.Addr, msg any) {
 			duties.Desk().Tick()
 			duties.Tick()
 			l.vitals.timeCommits(l.leader.writer.CommitWait())
-			l.links.Steer(duties.Advice())
+			l.links.Advise(duties.Advice())
 			actor.OnBeat(l.env, logbook.TickEvery, m)
 		}
 		return

@@ -87,7 +87,7 @@ func startLive(b *testing.B, lanes int) (propose func(lane int, data []byte), ap
 		}
 		nodes = append(nodes, n)
 	}
-	time.Sleep(probation + time.Second)
+	time.Sleep(3 * time.Second)
 	return func(lane int, data []byte) {
 		n := nodes[lane%3]
 		n.Post(actor.Addr{Node: n.ID(), Port: actor.LanePort(model.LaneID(lane))}, data)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/leads"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
@@ -39,6 +40,7 @@ type cluster struct {
 	placeOf    func(model.NodeID) (zone string, machine uint64)
 	pace       time.Duration // between a leader's proposals; 0 for none
 	entryBytes int
+	cores      map[model.NodeID]int
 
 	violations []string
 	proposed   uint64
@@ -117,20 +119,21 @@ func (c *cluster) add(id model.NodeID) {
 		if c.witnesses != nil {
 			c.spawnWitness(n, log)
 		}
+		holdings := &leads.Holdings{Cores: c.cores[id]}
 		c.logs[id], c.hosts[id] = log, make([]*host, len(c.lanes))
 		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor {
 			wal.Start(env, log)
 			for lane := range c.lanes {
-				env.Spawn(actor.LanePort(model.LaneID(lane)), func(env actor.Env) actor.Actor { return c.newHost(env, log, lane) })
+				env.Spawn(actor.LanePort(model.LaneID(lane)), func(env actor.Env) actor.Actor { return c.newHost(env, log, lane, holdings) })
 			}
 			return simnet.Func(func(actor.Addr, any) {})
 		})
 	})
 }
 
-func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int) *host {
+func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int, holdings *leads.Holdings) *host {
 	h := &host{c: c, env: env, truth: c.lanes[lane], proposed: map[uint64]proposed{}, everProposed: map[uint64]string{}, reads: map[uint64]uint64{}}
-	config := Config{Lane: model.LaneID(lane), Log: log, Founders: c.founders}
+	config := Config{Lane: model.LaneID(lane), Log: log, Founders: c.founders, Holdings: holdings}
 	c.config(&config)
 	h.index, h.chain = config.Applied, h.truth.chain[config.Applied]
 	h.Group = New(env, config, h)

@@ -8,15 +8,14 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/leads"
 )
 
 // Every message measures the round trip, and states what the sender's disk and lost packets add.
 // Noise and load lift some of those samples. A fault lifts them all, so replicas are compared by their floors.
 
 const (
-	// noticeable is the least difference between two delays that counts.
-	noticeable = 3 * time.Millisecond
-	gaugeSpan  = 50 * time.Millisecond
+	gaugeSpan = 50 * time.Millisecond
 	// lossCost is charged for each lost packet. Few cost that much, but those few make the tail of the routes.
 	lossCost  = time.Second
 	lossEvery = 20 * time.Millisecond
@@ -24,10 +23,9 @@ const (
 	fullDisk = 10 * time.Second
 	// hungAfter is more than a disk takes that is merely busy.
 	hungAfter = 3 * time.Second
+	// A follower is Slow once it has been so for slowFor, and then for slowMemory.
+	slowFor, slowMemory = 250 * time.Millisecond, 2 * time.Second
 )
-
-// worse reports whether one delay is clearly longer than another.
-func worse(delay, than time.Duration) bool { return delay-than > max(noticeable, than/3) }
 
 // gauge holds the least sample of each of the last few spans that had any, newest first.
 type gauge struct {
@@ -50,6 +48,8 @@ func (g *gauge) worst() time.Duration { return slices.Max(g.floors[:]) }
 // link is how fast a peer is.
 type link struct {
 	roundTrips gauge
+	// briefTrip is the shortest in the span that ends at briefUntil. A judge's own waiting makes a floor of those.
+	briefTrip, briefUntil time.Duration
 	// From its latest message.
 	roundTrip, diskDelay, lossDelay, backlog time.Duration
 	// asksIn is the term whose leader it has asked for the lead, or 0.
@@ -57,6 +57,9 @@ type link struct {
 
 	// ownLossDelay is for the packets that this node sends it, as of lossAt.
 	ownLossDelay, lossAt time.Duration
+
+	// surveyedAt is when it was sent the oldest survey that it has not answered, or else the latest.
+	surveyedAt time.Duration
 
 	// Kept by a leader.
 	fastAt, slowUntil time.Duration
@@ -71,6 +74,10 @@ func (g *Group) measure(p *peer, m *meshpb.ReplicaMessage) {
 	if m.GetToRun() == g.run {
 		p.roundTrip = max(g.now-time.Duration(m.GetEcho()), 0)
 		p.roundTrips.note(g.now, p.roundTrip)
+		if g.now >= p.briefUntil {
+			p.briefTrip, p.briefUntil = never, g.now+steerGap
+		}
+		p.briefTrip = min(p.briefTrip, p.roundTrip)
 	}
 }
 
@@ -117,10 +124,14 @@ func (p *peer) costAfter(roundTrip time.Duration) time.Duration {
 
 // commitCost is how long this replica would take to commit with the help of those peers, or never if they are too few.
 func (g *Group) commitCost(helps func(*peer) bool) time.Duration {
+	return g.commitCostBy((*peer).ackCost, helps)
+}
+
+func (g *Group) commitCostBy(cost func(*peer) time.Duration, helps func(*peer) bool) time.Duration {
 	acks := make([]time.Duration, 0, 8)
 	for _, voter := range g.members.GetVoters() {
 		if node := model.NodeID(voter); node != g.self && helps(g.peer(node)) {
-			acks = append(acks, g.peer(node).ackCost())
+			acks = append(acks, cost(g.peer(node)))
 		}
 	}
 	slices.Sort(acks)
@@ -133,3 +144,47 @@ func (g *Group) commitCost(helps func(*peer) bool) time.Duration {
 		return max(g.writeCost(), acks[needed-1])
 	}
 }
+
+// work measures how long messages wait because the lane's actor is busy with others.
+type work struct {
+	inTurn    bool
+	turnBegan time.Duration
+	done      time.Duration // the length of the turns since the last timer
+	backlog   gauge
+}
+
+func (g *Group) beginTurn() {
+	if !g.work.inTurn {
+		g.work.inTurn, g.work.turnBegan = true, g.env.Uptime()
+	}
+}
+
+func (g *Group) endTurn() {
+	if g.work.inTurn {
+		g.work.inTurn = false
+		g.work.done += g.now - g.work.turnBegan
+	}
+}
+
+// noteBacklog takes a timer's lateness for that of every message. It counts only if the actor
+// was working for much of that time: a process that is paused or starved is late without working.
+func (g *Group) noteBacklog(late time.Duration) {
+	w := &g.work
+	w.backlog.note(g.now, min(late, 2*(w.done+g.now-w.turnBegan)))
+	w.done, w.turnBegan = 0, g.now
+}
+
+// rateFollowers tests each against the majority that this leader commits with.
+func (g *Group) rateFollowers() {
+	own := g.commitCost(g.following)
+	for _, p := range g.peers {
+		if !leads.Worse(p.ackCost(), own) {
+			p.fastAt = g.now
+		} else if g.now-max(p.fastAt, g.lead.since) >= slowFor {
+			p.slowUntil = g.now + slowMemory
+		}
+	}
+}
+
+// Slow reports whether this replica, as leader, has lately found another clearly slower than the majority.
+func (g *Group) Slow(node model.NodeID) bool { return g.now < g.peer(node).slowUntil }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/leads"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -62,7 +63,7 @@ type progress struct {
 func (g *Group) Feeders() (nodes []model.NodeID) {
 	c := &g.lead.couriers
 	for _, f := range c.followers {
-		if g.Heavy() && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor && !worse(f.ackCost()-sluggish, g.commitCost(g.following)) {
+		if g.Heavy() && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor && !leads.Worse(f.ackCost()-sluggish, g.commitCost(g.following)) {
 			nodes = append(nodes, f.node)
 		}
 	}
@@ -120,7 +121,7 @@ func (g *Group) sound(p *pair) bool {
 		return p.courier.moving && p.passenger.moving
 	}
 	return p.courier.prompt && p.passenger.moving && g.canSpare(p.courier, p.passenger) &&
-		!worse(p.courier.ackCost()-queueAllowance, p.passenger.ackCost())
+		!leads.Worse(p.courier.ackCost()-queueAllowance, p.passenger.ackCost())
 }
 
 // congested reports whether entries queue on the way to every follower that is sent them, so that ending a pair would help nothing.

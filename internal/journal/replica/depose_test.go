@@ -64,6 +64,8 @@ func TestAnUnheardLeaderCommitsNothingThatACensusMissed(t *testing.T) {
 		p := &play{cluster: warm(t, 1, 4, withWorkers), befall: keptOrLost["rolled back"]}
 		a := p.leader(0).self
 		b, c, d := p.others(a)[0], p.others(a)[1], p.others(a)[2]
+		// Nobody may stand in this story, so B could not fetch an entry that its backup had just missed.
+		p.await(time.Second, "a moment between entries", func() bool { return p.host(b, 0).index == p.host(a, 0).last.index })
 		p.backups = p.backUp()
 		link := func(nodes ...model.NodeID) {
 			p.link(nodes)

@@ -14,13 +14,13 @@
 //   - absence.go, lost.go: how a replica can start although a voter is gone for good.
 //   - pulse.go: entries serve as heartbeats, so that followers soon notice a leader's silence.
 //   - fence.go: a candidate first takes back the entries that workers have run ahead of the commit.
-//   - speed.go: followers replace a leader that is alive but slower than they are (cost.go), unless only from load (load.go).
-//   - moves.go: every rule that moves the lead waits longer while it moves often.
+//   - standing.go: replicas report how they would lead (cost.go), and package leads says when to hand over (handover.go).
+//   - takeover.go: followers depose a leader that is too slow even for that.
 //   - couriers.go: some followers get their entries through others, which spares the leader's link.
 //   - repair.go: an entry that cannot be read is fetched from a peer.
-//   - sick.go: a disk that is full or dead holds up no other, and props up no leader (writers.go).
+//   - sick.go: a disk that is full or dead holds up no other.
 //   - detour.go: one cut link blocks no start.
-//   - members.go: the leader moves towards the wanted replicas and preferred leader.
+//   - members.go: the leader moves towards the wanted replicas.
 //
 // Entries are applied once they are committed and durable on this node, so every
 // applied entry can be read from the log. Votes and acknowledgements leave only

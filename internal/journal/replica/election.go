@@ -219,16 +219,12 @@ func (g *Group) restartElectionTimer() {
 	g.vote.at = g.now + wait + g.vote.stagger
 }
 
-func (g *Group) receiveCandidacy(m *raftpb.Message, takeover bool) {
+func (g *Group) receiveCandidacy(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgPreVote && (g.outranks(m) || g.shuns(g.peer(model.NodeID(m.GetFrom())))) {
 		return
 	}
-	deliberate := len(m.GetContext()) > 0 && m.GetTerm() > g.term
-	if deliberate {
+	if len(m.GetContext()) > 0 && m.GetTerm() > g.term {
 		g.vote.deliberate = m.GetTerm()
-		if takeover {
-			g.noteTakeover(m.GetTerm())
-		}
 	}
 	// A late message of the leader must not undo a pre-vote: the candidate has left the term, and can no longer follow.
 	backed := m.GetType() == raftpb.MsgVote && g.now < g.peer(model.NodeID(m.GetFrom())).backedUntil
@@ -252,7 +248,7 @@ func (g *Group) answerSuitors() {
 	if waiting := v.suitors; len(waiting) > 0 && g.reached(v.leaderOverdue) {
 		v.suitors = nil
 		for _, s := range waiting {
-			g.receiveCandidacy(s.request, false)
+			g.receiveCandidacy(s.request)
 		}
 	}
 }
@@ -316,9 +312,6 @@ func (g *Group) checkElection() {
 // campaignAtOnce skips the pre-vote and overrides the voters' leases.
 func (g *Group) campaignAtOnce() {
 	g.vote.invitedUntil, g.vote.deliberate = 0, g.term+1
-	if g.speed.asksIn != 0 {
-		g.noteTakeover(g.term + 1)
-	}
 	g.command(raftpb.MsgTimeoutNow)
 	g.wakeBy(g.vote.at)
 }

@@ -64,7 +64,7 @@ func TestLeaderThatCannotHearStepsDown(t *testing.T) {
 	c.settle(time.Second, c.others(old.self)...)
 }
 
-func TestLeadReturnsOnlyToANodeThatIsFastAgain(t *testing.T) {
+func TestANamedNodeLeadsOnlyOnceItIsFastAgain(t *testing.T) {
 	t.Parallel()
 	for name, slow := range map[string]func(*simnet.Node){
 		"network": func(n *simnet.Node) { n.SendDelay = 200 * ms },
@@ -78,6 +78,7 @@ func TestLeadReturnsOnlyToANodeThatIsFastAgain(t *testing.T) {
 				c.await(5*time.Second, "the preferred leader", leads)
 				slow(preferred)
 				c.sim.Run(time.Second)
+				c.name(node(1))
 				term := c.leader(0).Term()
 				if c.sim.RunUntil(20*time.Second, leads) || c.leader(0).Term() != term {
 					t.Fatal("the lead moved while the preferred node was slow")

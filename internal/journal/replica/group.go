@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/fence"
+	"github.com/reprise-grid/reprise/internal/journal/leads"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -43,8 +45,10 @@ type Config struct {
 	// Applied is the index that the machine's state already covers. State that is ahead of the
 	// log should be discarded: after a recovery, the lane may hold other entries there.
 	Applied uint64
-	// Preferred, if not 0, is the node that should lead while it is healthy.
+	// Preferred, if not 0, stands first in elections. It is handed the lead once: when the lane begins, or when it is newly named.
 	Preferred model.NodeID
+	// Holdings, if set, are shared by the node's lanes.
+	Holdings *leads.Holdings
 	// Begun says that the lane is known to hold entries. Its founders may have left it and dropped
 	// their logs, so their being empty is then no reason to begin it again.
 	Begun bool
@@ -117,8 +121,9 @@ type Group struct {
 	unapplied unapplied
 	vote      election
 	fencing   fencing
-	speed     speed
-	moves     moves
+	wishes    wishes
+	handover  handover
+	takeover  takeover
 	work      work
 	repair    repair
 	reads     reads
@@ -135,6 +140,7 @@ func New(env actor.Env, config Config, machine Machine) *Group {
 	if len(config.Founders) == 0 {
 		panic("replica: a lane needs founders")
 	}
+	config.Holdings = cmp.Or(config.Holdings, new(leads.Holdings))
 	g := &Group{
 		env: env, config: config, machine: machine, logger: env.Log().With("lane", config.Lane),
 		self: env.Self().Node, run: env.Rand().Uint64() ^ uint64(env.Now()) | 1,
@@ -249,8 +255,9 @@ func (g *Group) Flush() {
 		g.checkLeadership()
 	}
 	if g.role != raft.StateLeader {
+		g.checkInvitation()
 		g.checkElection()
-		g.checkSpeed()
+		g.checkTakeover()
 	}
 	g.checkFence()
 	g.askReads()
@@ -323,11 +330,8 @@ func (g *Group) observe() {
 		g.logger.Info("the lane has a leader", "leader", leader, "term", term)
 	}
 	g.role, g.leader, g.term = role, leader, term
-	g.lead, g.unapplied = leadership{since: g.now, contentAt: g.now}, unapplied{}
-	if leader != 0 {
-		g.noteLeader()
-	}
-	g.speed.verdict = verdict{}
+	g.lead, g.unapplied = leadership{since: g.now}, unapplied{}
+	g.noteReign()
 	g.reads.askAgain()
 	g.store.forget()
 	if role != raft.StateLeader {

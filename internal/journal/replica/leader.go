@@ -22,8 +22,6 @@ const (
 	busyProposals = 10
 	busyFor       = time.Second
 
-	handoverTimeout = 200 * time.Millisecond
-	longestHandover = time.Second
 	snapshotTimeout = 2 * time.Second
 )
 
@@ -37,11 +35,12 @@ type leadership struct {
 	pendingBytes int
 
 	beatAt, busyUntil time.Duration
-	steerAt, surveyAt time.Duration
+	steerAt           time.Duration
 	countedFrom       time.Duration
 	proposals         int    // since countedFrom
 	beatCommit        uint64 // the commit index when it last steered
 	changeIndex       uint64 // of its latest change of members
+	mayLeave          bool   // it has no more of those to make
 	toldHeld          uint64 // the last entry that followers may commit by themselves
 
 	// attested is what the witnesses were last told.
@@ -59,9 +58,7 @@ type leadership struct {
 
 	successor  model.NodeID
 	handoverBy time.Duration
-	// better and unfit are the latest advice.
-	better, unfit model.NodeID
-	contentAt     time.Duration // when it was last advised of no better one
+	review     review
 }
 
 type proposal struct {
@@ -121,11 +118,14 @@ func (g *Group) following(p *peer) bool {
 
 func (g *Group) checkLeadership() {
 	lead := &g.lead
-	g.yield()
+	g.yieldToPrevious()
 	if lead.successor != 0 && g.reached(lead.handoverBy) {
 		g.stepDown("the next leader did not take over")
 		g.vote.at = g.now
 		return
+	}
+	if lead.successor == 0 {
+		g.reviewLead()
 	}
 	if !g.reached(lead.beatAt) {
 		return
@@ -154,10 +154,10 @@ func (g *Group) checkLeadership() {
 	lead.steerAt = g.now + steerGap
 	g.retrySnapshots()
 	g.trimReadAheads()
-	g.checkWriters()
 	if g.Leading() {
 		g.planCouriers()
-		g.steer()
+		g.rateFollowers()
+		lead.mayLeave = g.changeMembers(g.keepingUp())
 		g.watchAbsences()
 	}
 	lead.beatCommit = g.commit
@@ -184,10 +184,3 @@ func (g *Group) stepDown(reason string) {
 
 // Resign ends this leader's term at once, even if it is the only voter.
 func (g *Group) Resign() { g.raiseTerm(g.term + 1) }
-
-// handOver ends this leader's proposals for good: if the successor fails, it stands again in a new term.
-func (g *Group) handOver(successor model.NodeID) {
-	g.lead.successor, g.lead.handoverBy = successor, g.now+g.handoverTime(g.peer(successor))
-	g.wakeBy(g.lead.handoverBy)
-	g.node.TransferLeader(uint64(successor))
-}

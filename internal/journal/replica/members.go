@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,32 +12,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
-// probation is how long the preferred leader must look fit before it is handed the lead.
-const probation = 2 * time.Second
-
 // SetMembers names the replicas that the lane should have. Call it on every replica: whichever leads
 // adds the missing ones as learners, promotes each once it has caught up, and only then removes others.
 func (g *Group) SetMembers(wanted []model.NodeID) { g.wanted = slices.Sorted(slices.Values(wanted)) }
 
 // PromoteOnly gives a leader one more test of a learner that has caught up.
 func (g *Group) PromoteOnly(ready func(model.NodeID) bool) { g.promotable = ready }
-
-// SetPreferred changes Config.Preferred.
-func (g *Group) SetPreferred(node model.NodeID) {
-	if g.config.Preferred != 0 && g.config.Preferred != node {
-		g.weight.orderedUntil = g.env.Uptime() + heavyProbation
-	}
-	g.config.Preferred = node
-}
-
-// Advise tells a leader what Raft cannot see: a replica that could do the lane's work while this
-// one cannot, and one that could not. Either may be 0. It holds until the next call or term.
-func (g *Group) Advise(better, unfit model.NodeID) {
-	if g.lead.better == 0 {
-		g.lead.contentAt = g.env.Uptime()
-	}
-	g.lead.better, g.lead.unfit = better, unfit
-}
 
 // Members returns the voters and learners as of the applied index, in order. A leader
 // also lists a replica that it has removed, until the others can restart without that one.
@@ -191,8 +170,8 @@ func (g *Group) forgetProgress(node model.NodeID) {
 	g.reconfigure(raftpb.ConfChangeRemoveNode, phantom)
 }
 
-// steer takes at most one step towards the wanted members and the preferred leader.
-func (g *Group) steer() {
+// keepingUp says which members are healthy, and have confirmed what was committed at the last heartbeat.
+func (g *Group) keepingUp() map[model.NodeID]bool {
 	keepingUp := map[model.NodeID]bool{}
 	for _, view := range g.Peers() {
 		needed := g.lead.beatCommit
@@ -200,24 +179,22 @@ func (g *Group) steer() {
 			needed = max(needed, g.lead.changeIndex, g.lastTermFrom)
 		}
 		keepingUp[view.Node] = view.Healthy && g.commit-view.Lag >= needed
-		if view.Node != g.self {
-			p := g.peer(view.Node)
-			if g.rate(p); !keepingUp[view.Node] {
-				p.unfitAt = g.now
-			}
-		}
 	}
+	return keepingUp
+}
+
+// changeMembers takes at most one step towards the wanted members, and reports whether there is none
+// that this leader could take. It never removes itself: its successor does.
+func (g *Group) changeMembers(keepingUp map[model.NodeID]bool) (done bool) {
 	if g.lead.changeIndex > g.applied {
-		return
+		return false
 	}
-	if next := g.nextMembers(keepingUp); next != nil {
-		if (slices.Equal(next.GetVoters(), g.members.GetVoters()) || g.mayChangeVoters()) && g.node.ProposeConfChange(confChange(next)) == nil {
-			g.last.index++
-			g.lead.changeIndex = g.last.index
-		}
-	} else if successor := g.successor(keepingUp); successor != 0 {
-		g.handOver(successor)
+	next := g.nextMembers(keepingUp)
+	if next != nil && (slices.Equal(next.GetVoters(), g.members.GetVoters()) || g.mayChangeVoters()) && g.node.ProposeConfChange(confChange(next)) == nil {
+		g.last.index++
+		g.lead.changeIndex = g.last.index
 	}
+	return next == nil
 }
 
 func (g *Group) isWanted(node model.NodeID) bool {
@@ -264,27 +241,4 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 		return next
 	}
 	return nil
-}
-
-// successor returns the voter that should lead in this one's place, if any. A leader never removes itself: its successor does.
-func (g *Group) successor(keepingUp map[model.NodeID]bool) model.NodeID {
-	heeded := g.now >= g.lead.contentAt+g.advicePatience()
-	if node := g.lead.better; heeded && keepingUp[node] && isVoter(g.members, node) && g.isWanted(node) {
-		return node
-	}
-	if node := g.config.Preferred; node != g.self && node != g.lead.unfit && isVoter(g.members, node) && g.isWanted(node) {
-		fitFor := g.now - max(g.peer(node).unfitAt, g.lead.since)
-		if fitFor >= g.returnAfter() {
-			return node
-		}
-	}
-	// The rest of the cluster talks only to wanted replicas, so any of them leads better, even before the newcomer votes.
-	if !g.isWanted(g.self) {
-		for _, node := range g.wanted {
-			if keepingUp[node] && isVoter(g.members, node) {
-				return node
-			}
-		}
-	}
-	return 0
 }

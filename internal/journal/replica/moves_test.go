@@ -4,8 +4,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/journal/leads"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
+
+// strand has two workers reach only that replica.
+func (h *host) strand(reached model.NodeID) {
+	stranded := map[model.NodeID]int{}
+	for _, id := range h.c.others(reached) {
+		stranded[id] = 2
+	}
+	h.Advise(Advice{Stranded: stranded})
+}
 
 // troubles each tempt some rule to move the lead, wherever it is.
 var troubles = map[string]func(c *cluster){
@@ -16,7 +27,7 @@ var troubles = map[string]func(c *cluster){
 		c.everyMoment(func(leader *simnet.Node) {
 			now := c.sim.Now()
 			if now > until+400*ms {
-				from = now + relief + time.Duration(c.sim.Rand().Int64N(int64(2*time.Second)))
+				from = now + 2*time.Second + time.Duration(c.sim.Rand().Int64N(int64(2*time.Second)))
 				until = from + 150*ms + time.Duration(c.sim.Rand().Int64N(int64(150*ms)))
 			}
 			if queued != nil && queued != leader {
@@ -32,12 +43,12 @@ var troubles = map[string]func(c *cluster){
 	// Some worker always reaches another replica better.
 	"advice": func(c *cluster) {
 		c.everyMoment(func(leader *simnet.Node) {
-			c.on(leader.ID(), 0, func(h *host) { h.Advise(c.others(h.self)[1], 0) })
+			c.on(leader.ID(), 0, func(h *host) { h.strand(c.others(h.self)[1]) })
 		})
 	},
 }
 
-// The planted bug is replicas that forget the moves, and the delays that passed.
+// The planted bug is replicas that forget the moves.
 func TestMovesThatDoNotHelpDieDown(t *testing.T) {
 	t.Parallel()
 	for name, most := range map[string]int{"bursts": 4, "advice": 20} {
@@ -51,7 +62,7 @@ func TestMovesThatDoNotHelpDieDown(t *testing.T) {
 					c.everyMoment(func(*simnet.Node) {
 						for _, hosts := range c.hosts {
 							if planted {
-								hosts[0].moves.recent, hosts[0].moves.handed, hosts[0].speed.passingUntil = backoff{}, backoff{}, 0
+								hosts[0].lead.review.judge.Memory = leads.Memory{}
 							}
 						}
 					})
@@ -78,10 +89,7 @@ func TestFailuresDoNotDelayAdvice(t *testing.T) {
 		c.sim.Run(2 * time.Second)
 	}
 	leader := c.leader(0)
-	if leader.wary(slowFor) < 8*slowFor {
-		t.Fatalf("the failures have lengthened other waits only to %v", leader.wary(slowFor))
-	}
 	better := c.others(leader.self)[0]
-	c.on(leader.self, 0, func(h *host) { h.Advise(better, 0) })
-	c.await(slowFor, "the advised leader", func() bool { return c.ledBy(better) })
+	c.on(leader.self, 0, func(h *host) { h.strand(better) })
+	c.await(250*ms, "the advised leader", func() bool { return c.ledBy(better) })
 }

@@ -48,7 +48,6 @@ type peer struct {
 
 	// Kept by a leader.
 	followedAt time.Duration // when it last sent anything through Raft
-	unfitAt    time.Duration // when it last seemed a poor leader
 	snapshotAt time.Duration
 	spokenAt   time.Duration   // when it was last sent anything
 	toldCommit uint64          // by the last append
@@ -87,7 +86,9 @@ func majority(members *journalpb.Members) int { return len(members.GetVoters())/
 func (g *Group) send(p *peer, m *meshpb.ReplicaMessage) { g.sendWithin(0, p, m) }
 
 func (g *Group) sendWithin(d time.Duration, p *peer, m *meshpb.ReplicaMessage) {
-	p.spokenAt = g.now
+	if m.GetProbe() == nil && m.GetReport() == nil { // Those stand in for no heartbeat.
+		p.spokenAt = g.now
+	}
 	if g.env.SendWithin(d, g.addressOf(p.node), g.headed(p, m)); p.via != 0 && mayDetour(m) {
 		g.detour(p.via, p, m)
 	}
@@ -109,8 +110,6 @@ func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.DiskDelay, m.DiskFull, m.DiskStuck = int64(g.diskDelay()), !g.config.Log.Writable(), g.diskStuck()
 	m.CommittedIndex, m.CommittedTerm = g.committed.index, g.committed.term
 	m.Beat = int64(g.nextWord())
-	m.AsksIn = g.speed.asksIn
-	m.Takeover = g.role == raft.StateCandidate && g.speed.takeoverTerm == g.term
 }
 
 func (g *Group) sendRaft(m *raftpb.Message) {
@@ -156,7 +155,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 			p.justRestarted = true
 			g.forgetProgress(p.node)
 		}
-		p.run, p.runSince, p.unfitAt, p.held, p.news = m.GetFromRun(), g.now, g.now, position{}, nil
+		p.run, p.runSince, p.held, p.news = m.GetFromRun(), g.now, position{}, nil
 		p.terms = terms{}
 		g.beginCensus()
 	}
@@ -199,6 +198,8 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 		if body.Report.GetProbeStamp() >= p.report.GetReport().GetProbeStamp() && validMembers(body.Report.GetMembers()) {
 			p.report = m
 		}
+	case *meshpb.ReplicaMessage_Handover:
+		g.receiveHandover(p, m.GetTerm(), body.Handover)
 	case *meshpb.ReplicaMessage_RepairRequest:
 		g.serveRepair(p, body.RepairRequest.GetIndex())
 	case *meshpb.ReplicaMessage_Repair:
@@ -245,7 +246,7 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		g.step(m)
 		g.store.probing = false
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		g.receiveCandidacy(m, envelope.GetTakeover())
+		g.receiveCandidacy(m)
 	case raftpb.MsgPreVoteResp:
 		if m.GetReject() {
 			g.learnRemoval(p.node, position{envelope.GetCommittedTerm(), envelope.GetCommittedIndex()})
@@ -315,11 +316,11 @@ func (g *Group) report(probeStamp int64) *meshpb.ReplicaMessage {
 	}
 	m := &meshpb.ReplicaMessage{Body: &meshpb.ReplicaMessage_Report{Report: &meshpb.ReplicaReport{
 		ProbeStamp: probeStamp, LastTerm: last.term, LastIndex: last.index, Members: g.membersAt(g.committed.index),
-		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader, LeaderSlow: g.findsLeaderSlow(),
+		Damaged: g.writes.state.Damaged || g.lostSuffix(), Leader: g.role == raft.StateLeader,
 		LastVoters: g.membersAt(last.index).GetVoters(), HasLeader: g.leader != 0, SavedTerm: g.guard.deposition.savedTerm,
 		Topology: g.roll.topology, Absence: g.absence.known, SavedAbsence: g.absence.saved, Latecomers: g.writes.state.Latecomers.GetVoters(),
-		ReachesWriters: g.reachesWriters(g.answersDirectly),
 	}}}
+	g.addStanding(m.GetReport())
 	if g.diskStuck() && g.guard.proven && !g.lostSuffix() {
 		m.GetReport().LeftForTerm = g.writes.state.Term
 	}

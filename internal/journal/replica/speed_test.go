@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
@@ -78,7 +80,7 @@ func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
 				fault.inject(c.sim.Node(old.self))
 				c.await(700*ms, "a new leader", func() bool { return c.leader(0) != nil && c.leader(0) != old })
 				took = append(took, c.sim.Now()-start)
-				c.sim.Run(2 * probation)
+				c.sim.Run(4 * time.Second)
 				if leaders, lost := len(c.lanes[0].leaders), old.lost(); leaders != 2 || lost > 0 {
 					t.Fatalf("seed %d: %d leaders, and %d entries lost", seed, leaders, lost)
 				}
@@ -89,25 +91,39 @@ func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
 					}
 				}
 				c.cure(c.sim.Node(old.self))
-				c.await(5*probation, "the lead to return", func() bool { return c.ledBy(old.self) })
+				if c.sim.Run(10 * time.Second); len(c.lanes[0].leaders) != 2 {
+					t.Errorf("seed %d: the lead moved again", seed)
+				}
 			}
 			t.Log(spread(took))
 		})
 	}
 }
 
-// The planted bug is a leader that does not hear the request, like one of an older build. It also shows that lost can count.
-func TestLeaderThatDoesNotHandOverIsDeposed(t *testing.T) {
+// It also shows that lost can count.
+func TestASlowLeaderIsReplacedThoughItsInvitationsAreLost(t *testing.T) {
 	t.Parallel()
 	c := realistic(t, 1, 2*ms)
-	c.sim.Filter = func(_, to actor.Addr, msg any) bool {
-		return to.Node != node(1) || direct(msg).GetAsksIn() == 0
+	c.sim.Filter = func(_, _ actor.Addr, msg any) bool {
+		return direct(msg).GetHandover() == nil && direct(msg).GetRaft().GetType() != int32(raftpb.MsgTimeoutNow)
 	}
 	old := c.steadyLeader()
-	c.sim.Node(old.self).SendDelay = 20 * ms
+	c.sim.Node(old.self).SendDelay = 60 * ms
 	c.await(time.Second, "a new leader", func() bool { return c.leader(0) != nil && c.leader(0) != old })
-	if c.sim.Run(time.Second); old.lost() == 0 {
-		t.Error("a takeover lost nothing, so a handover proves nothing")
+	next := c.leader(0)
+	c.sim.Isolate(next.self)
+	if c.sim.Run(time.Second); next.lost() == 0 {
+		t.Error("a leader that was cut off lost nothing, so a handover proves nothing")
+	}
+}
+
+// name has the topology choose a leader anew.
+func (c *cluster) name(leader model.NodeID) {
+	for _, id := range c.founders {
+		c.on(id, 0, func(h *host) {
+			h.SetPreferred(c.others(leader)[0])
+			h.SetPreferred(leader)
+		})
 	}
 }
 
@@ -165,7 +181,9 @@ func TestLaneGoesOnSoonAfterItsLeaderIsLostAndReturns(t *testing.T) {
 					c.sim.Run(2 * time.Second)
 					c.sim.Heal()
 					c.sim.Node(node(1)).Start()
-					c.await(10*time.Second, "the lead to return", func() bool { return c.ledBy(node(1)) })
+					c.sim.Run(2 * time.Second)
+					c.name(node(1))
+					c.await(8*time.Second, "the lead to return", func() bool { return c.ledBy(node(1)) })
 					c.sim.Run(2 * time.Second)
 				}
 				stalls = append(stalls, c.lanes[0].stall)

@@ -107,7 +107,7 @@ func TestALeaderThatReachesTooFewWritersHandsOver(t *testing.T) {
 		c.sim.Run(time.Second)
 		c.settle(3*time.Second, slices.Concat(nodes[1:2], nodes[3:])...)
 		term := c.leader(0).Term()
-		if c.sim.Run(3 * probation); c.leader(0) == nil || c.leader(0).Term() != term {
+		if c.sim.Run(6 * time.Second); c.leader(0) == nil || c.leader(0).Term() != term {
 			c.t.Error("the lead went back to the preferred replica")
 		}
 	}

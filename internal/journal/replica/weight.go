@@ -2,16 +2,8 @@ package replica
 
 import "time"
 
-// A lane is heavy if its bytes could fill a leader's link. Each move of its lead then leaves a backlog that takes seconds to clear, so the lead moves less readily.
-
-const (
-	// Bytes are counted over weighFor.
-	weighFor = 250 * time.Millisecond
-	// heavyPatience gives a leader time to share its sending, before it counts as slow.
-	heavyPatience = time.Second
-	// A machine that could not carry the lane looks fit as soon as it follows, so it gets the lead back only after heavyProbation.
-	heavyProbation = 5 * time.Minute
-)
+// A lane is heavy if its bytes could fill a leader's link. They are counted over weighFor.
+const weighFor = 250 * time.Millisecond
 
 // weight follows the bytes that a replica appends, so that a new leader knows its load from the start.
 type weight struct {
@@ -19,8 +11,6 @@ type weight struct {
 	bytes, bytesPerS int
 	countedFrom      time.Duration
 	couriers, heavy  threshold
-	// orderedUntil is set when the topology names another preferred leader, which then need not wait.
-	orderedUntil time.Duration
 }
 
 // threshold stays passed until the load is a quarter below it. One of 0 is never passed.
@@ -58,11 +48,3 @@ func (g *Group) SetHeavy(bytesPerS int) { g.weight.heavy.bytesPerS = bytesPerS }
 
 // Heavy reports whether this replica leads a heavy lane.
 func (g *Group) Heavy() bool { return g.weight.heavy.passed && g.now < g.lead.busyUntil }
-
-// returnAfter is how long the preferred leader must look fit before it is handed the lead.
-func (g *Group) returnAfter() time.Duration {
-	if g.Heavy() && g.now >= g.weight.orderedUntil {
-		return heavyProbation
-	}
-	return g.wary(probation)
-}

@@ -5,15 +5,12 @@ import (
 	"time"
 )
 
-func TestAHeavyLanesLeadLeavesASlowNodeAndReturnsOnlyOnceItIsLight(t *testing.T) {
+func TestAHeavyLanesLeadLeavesASlowNodeOnceAndLater(t *testing.T) {
 	t.Parallel()
 	c, old := paired(t, 5)
-	setHeavy := func(bytesPerS int) {
-		for _, id := range c.founders {
-			c.host(id, 0).SetHeavy(bytesPerS)
-		}
+	for _, id := range c.founders {
+		c.host(id, 0).SetHeavy(1)
 	}
-	setHeavy(1)
 	c.sim.Node(old.self).SendDelay = 20 * ms
 	if c.sim.Run(heavyPatience - 100*ms); c.leader(0) != old {
 		t.Fatal("the lead moved before the leader could share its sending")
@@ -22,9 +19,7 @@ func TestAHeavyLanesLeadLeavesASlowNodeAndReturnsOnlyOnceItIsLight(t *testing.T)
 	next := c.leader(0)
 	c.sim.Node(old.self).SendDelay = 0
 	c.await(time.Second, "couriers", func() bool { return len(next.lead.couriers.pairs) == 2 })
-	if c.sim.Run(5 * probation); c.leader(0) != next {
+	if c.sim.Run(10 * time.Second); c.leader(0) != next {
 		t.Fatal("the lead moved again under the load")
 	}
-	setHeavy(0)
-	c.await(probation, "the lead to return", func() bool { return c.ledBy(old.self) })
 }

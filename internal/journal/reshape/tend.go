@@ -16,16 +16,11 @@ import (
 // DefaultReplaceAfter outlasts a machine's reboot.
 const DefaultReplaceAfter = 5 * time.Minute
 
-// leadAfter this long in silence, a node leaves the lead of its lanes to another of the preferred zone.
-const leadAfter = 3 * time.Second
-
 // Tender decides what a cluster does to its topology without an operator. It drains journal nodes that stay silent, resumes those
 // that return, finishes every drain, and ends stop leases. Each control replica keeps one, so that a new leader need not begin to wait again.
 type Tender struct {
 	// ReplaceAfter is how long a journal node is silent before its replicas move.
 	ReplaceAfter time.Duration
-	// Stuck are the journal nodes that say that their disks finish no writes.
-	Stuck []model.NodeID
 
 	silentFor map[uint32]time.Duration
 }
@@ -45,18 +40,9 @@ func (t *Tender) overdue(topology *journalpb.Topology, id uint32) bool {
 	return t.silentFor[id] >= t.ReplaceAfter && !slices.Contains(topology.Drained, id)
 }
 
-// leadStrays reports whether some lane prefers a leader that is silent or stuck, though it has a sound replica in the preferred zone.
-func (t *Tender) leadStrays(topology *journalpb.Topology) bool {
-	stuck := func(id uint32) bool { return slices.Contains(t.Stuck, model.NodeID(id)) }
-	return slices.ContainsFunc(topology.Lanes, func(lane *journalpb.LaneConfig) bool {
-		return (t.silentFor[lane.Replicas[0]] >= leadAfter || stuck(lane.Replicas[0])) &&
-			slices.ContainsFunc(lane.Replicas, func(id uint32) bool { return inLeaderZone(topology, id) && t.silentFor[id] == 0 && !stuck(id) })
-	})
-}
-
 // HasWork reports whether Step may find any. A cluster that is well, or fully repaired, is not surveyed.
 func (t *Tender) HasWork(topology *journalpb.Topology) bool {
-	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || t.leadStrays(topology) || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
+	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
 		return t.overdue(topology, n.Id) || (n.OwesFiles || slices.Contains(topology.Silent, n.Id)) && t.silentFor[n.Id] == 0 ||
 			slices.Contains(topology.Drained, n.Id) && replicates(topology, n.Id)
 	})
@@ -100,9 +86,6 @@ func (t *Tender) step(p *plan, now model.Time) string {
 	}
 	if repairing && p.spreadAgain() {
 		return "spreading the lanes over the zones, as a silent journal node has returned"
-	}
-	if t.leadStrays(p.next) && p.changes(func() { _ = p.preferZone(p.next.LeaderZone) }) { // An error changes nothing.
-		return "leading from another journal node of the preferred zone"
 	}
 	return ""
 }

@@ -260,31 +260,6 @@ func TestRepairTakesNoSpareWhoseDiskIsStuck(t *testing.T) {
 	c.wantOn(0, 2, 3, 5)
 }
 
-func TestAnotherNodeOfThePreferredZoneLeadsInPlaceOfASilentOne(t *testing.T) {
-	c := newTended(t, 5).inZones()
-	c.change(onNodes(1, 2, 3, 4, 5), "")
-	c.grid.step(ledFrom("a"))
-	for _, dead := range []int{1, 4} {
-		c.silence(dead)
-		c.pass(time.Minute)
-		if first := c.topology.Lanes[0].Replicas[0]; first != journal(5-dead) || c.HasWork(c.topology) {
-			t.Errorf("without journal-%d, %s should lead", dead, name(first))
-		}
-	}
-}
-
-func TestAnotherNodeOfThePreferredZoneLeadsInPlaceOfOneWhoseDiskFails(t *testing.T) {
-	c := newTended(t, 5).inZones()
-	c.change(onNodes(1, 2, 3, 4, 5), "")
-	c.grid.step(ledFrom("a"))
-	c.Stuck = []model.NodeID{model.NodeID(journal(1))}
-	c.distort = func(s *reprisev1.GetClusterResponse) { findNode(s, "journal-1").DiskStuck = true }
-	c.pass(time.Minute)
-	if first := c.topology.Lanes[0].Replicas[0]; first != journal(4) || c.HasWork(c.topology) {
-		t.Errorf("%s should lead", name(first))
-	}
-}
-
 func TestAZoneThatARepairHasCrowdedIsMendedOnceAnotherHasANode(t *testing.T) {
 	c := newTended(t, 4).inZones()
 	c.silence(2)

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
+	"github.com/reprise-grid/reprise/internal/journal/leads"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -37,6 +38,7 @@ type supervisor struct {
 
 	hosting    bool
 	callers    *witness.Callers
+	holdings   *leads.Holdings
 	departures map[model.LaneID]departure
 	// tried is the last topology that it has tried to save.
 	tried *journalpb.Topology
@@ -48,6 +50,7 @@ type tick struct{}
 func (n *Node) Start(env actor.Env) actor.Actor {
 	hops := &hop.Env{Env: env}
 	s := &supervisor{Node: n, env: hops, relay: replies.NewRelay(hops), departures: map[model.LaneID]departure{}, callers: new(witness.Callers)}
+	s.holdings = &leads.Holdings{Cores: n.cfg.Lanes.Cores, Pretended: n.cfg.Lanes.Pretended}
 	n.run.Store(env.Rand().Uint64() ^ uint64(env.Now()) | 1)
 	wal.Start(env, n.log)
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
@@ -125,7 +128,7 @@ func (s *supervisor) adopt(topology *journalpb.Topology) {
 		if slices.Contains(running, id) {
 			s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, topology)
 		} else if s.mayBeMember(id, config) {
-			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id), Configured: s.cfg.Configured, Callers: s.callers}
+			cfg := lane.Config{Settings: s.cfg.Lanes, ID: id, Topology: topology, Log: s.log, Disk: s.cfg.Disk, View: s.View(id), Configured: s.cfg.Configured, Callers: s.callers, Holdings: s.holdings}
 			cfg.Elder = !config.Moved && slices.Contains(config.FoundingRuns, s.Run())
 			s.env.Spawn(actor.LanePort(id), func(env actor.Env) actor.Actor { return lane.New(env, cfg) })
 			running = append(running, id)

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -25,10 +26,10 @@ const (
 
 func (w *world) skewed() bool { return w.seed%skewedEvery == skewedEvery-2 }
 
-// skew has the first lane, and any others that were founded with the same leader, report a load that would take too long to simulate. It returns how to judge that.
-func (w *world) skew() balance.Limits {
+// skew has the first lane, and any others that were founded with the same leader, report a load that would take too long to simulate. It also sets how to judge that.
+func (w *world) skew(settings *lane.Settings) {
 	if !w.skewed() {
-		return balance.Limits{}
+		return
 	}
 	limits := balance.Limits{Patience: 300 * time.Millisecond}.OrDefaults()
 	heavy := func(lane uint32) bool {
@@ -42,7 +43,13 @@ func (w *world) skew() balance.Limits {
 		}
 		return true
 	})
-	return limits
+	settings.Limits, settings.Cores = limits, 1
+	settings.Pretended = func(id model.LaneID) int {
+		if heavy(uint32(id)) {
+			return int(limits.BytesPerS)
+		}
+		return 0
+	}
 }
 
 // checkSteering holds the jobs' numbers against the journal's word of load. A number may be skipped only

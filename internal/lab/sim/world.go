@@ -165,11 +165,11 @@ func (w *world) start() {
 	settings := lane.Settings{
 		Epoch:            pick[time.Duration](w.rand, 10, 20, 40, 40) * time.Millisecond,
 		CheckpointEvery:  w.between(300*time.Millisecond, 3*time.Second),
-		Limits:           w.skew(),
+		Cores:            4,
 		CourierBytesPerS: min(int(w.seed%4), 1), // no simulated load reaches the default
 		HeavyBytesPerS:   int(w.seed / 64 % 2),
 	}
-	if w.tune != nil {
+	if w.skew(&settings); w.tune != nil {
 		w.tune(&settings)
 	}
 	log := wal.Options{SegmentBytes: pick(w.rand, 16<<10, 128<<10), CacheBytes: pick(w.rand, 16<<10, 4<<20), ReserveBytes: reserveBytes}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -220,7 +221,7 @@ func ID(name string) model.NodeID {
 
 // LaneSettings returns the settings of the cluster's lanes.
 func (c *Cluster) LaneSettings() lane.Settings {
-	settings := lane.Settings{Epoch: c.Epoch.Duration, CheckpointEvery: c.CheckpointEvery.Duration}
+	settings := lane.Settings{Epoch: c.Epoch.Duration, CheckpointEvery: c.CheckpointEvery.Duration, Cores: runtime.GOMAXPROCS(0)}
 	if !c.Journals[0].OnLoopback() {
 		settings.CourierBytesPerS, settings.HeavyBytesPerS = heavyBytesPerS, heavyBytesPerS
 	}

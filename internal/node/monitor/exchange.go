@@ -37,7 +37,6 @@ type exchange struct {
 type heard struct {
 	status *reprisev1.NodeStatus // nil for a journal node, which is asked directly
 	at     time.Duration
-	stuck  bool // a journal node's disk is
 }
 
 // report is the node's own status, to be sent out.
@@ -49,8 +48,8 @@ type getHeard struct{}
 // WhoReports asks a control replica's monitor for the journal nodes whose reports keep coming.
 type WhoReports struct{}
 
-// Reporting is the answer. Stuck are those whose disks finish no writes.
-type Reporting struct{ All, Stuck []model.NodeID }
+// Reporting is the answer.
+type Reporting struct{ All []model.NodeID }
 
 // ping asks the actor to answer with the same.
 type ping struct{}
@@ -153,7 +152,7 @@ func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
 	_, known := e.heard[from.Node]
 	switch {
 	case from.Node.Role() == model.Journal:
-		e.heard[from.Node] = heard{at: e.env.Uptime(), stuck: status.DiskStuck}
+		e.heard[from.Node] = heard{at: e.env.Uptime()}
 	case proto.Size(status) <= maxStatusBytes:
 		e.heard[from.Node] = heard{status: status, at: e.env.Uptime()}
 	default:
@@ -189,9 +188,7 @@ func (e *exchange) noted(m *meshpb.StatusNoted) {
 func (e *exchange) reporting() (journals Reporting) {
 	for id, h := range e.heard {
 		if h.status == nil && e.env.Uptime()-h.at < reportEvery*3/2 {
-			if journals.All = append(journals.All, id); h.stuck {
-				journals.Stuck = append(journals.Stuck, id)
-			}
+			journals.All = append(journals.All, id)
 		}
 	}
 	return journals

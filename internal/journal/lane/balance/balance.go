@@ -1,5 +1,4 @@
-// Package balance spreads load over lanes and their leaders. A job keeps its lanes for life, so there are two means:
-// new jobs pass over the heavy lanes, and a node that leads several heavy ones hands one on.
+// Package balance spreads load over lanes. A job keeps its lanes for life, so new jobs pass over the heavy ones.
 //
 // It only computes. Load is not deterministic, so the caller journals whatever it is told to do.
 package balance
@@ -39,7 +38,6 @@ const (
 
 // Sample is a lane's report of itself.
 type Sample struct {
-	Leader model.NodeID
 	// Bytes counts since the lane began.
 	Bytes             uint64
 	Millicores, Cells int
@@ -92,10 +90,9 @@ func (m *Meter) Silent(now time.Duration, id model.LaneID) bool {
 	return now-cmp.Or(m.lanes[id], &lane{}).at > staleAfter
 }
 
-// Survey is every data lane's load and leader, from lane 1.
+// Survey is every data lane's load, from lane 1.
 type Survey struct {
-	Loads   []Load
-	Leaders []model.NodeID
+	Loads []Load
 }
 
 // Survey describes that many lanes, or reports that there is no fresh word of one.
@@ -105,7 +102,7 @@ func (m *Meter) Survey(now time.Duration, lanes int) (s Survey, known bool) {
 		if l == nil || !l.measured || m.Silent(now, model.LaneID(id)) {
 			return Survey{}, false
 		}
-		s.Loads, s.Leaders = append(s.Loads, l.Load), append(s.Leaders, l.last.Leader)
+		s.Loads = append(s.Loads, l.Load)
 	}
 	return s, true
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 var limits = Limits{}.OrDefaults()
@@ -61,33 +60,6 @@ func TestALaneThatStallsDoesNotLookFree(t *testing.T) {
 	bytes = 0
 	if _, known := run(2*staleAfter, 1); !known {
 		t.Error("a lane that went back is never measured again")
-	}
-}
-
-func TestALeadMovesOnlyIfThatRelievesABusyNode(t *testing.T) {
-	for name, c := range map[string]struct {
-		megabytes []float64
-		leaders   []model.NodeID
-		drained   []uint32
-		want      Handover
-	}{
-		"two heavy lanes on one node": {[]float64{12, 1, 1, 10}, []model.NodeID{2, 3, 1, 2}, nil, Handover{4, 3}},
-		"the idlest is drained":       {[]float64{12, 1, 1, 10}, []model.NodeID{2, 3, 1, 2}, []uint32{3}, Handover{4, 1}},
-		"one heavy lane":              {[]float64{30, 1, 1, 1}, []model.NodeID{2, 3, 1, 2}, nil, Handover{}},
-		"all light":                   {[]float64{4, 0, 0, 4}, []model.NodeID{2, 3, 1, 2}, nil, Handover{}},
-		"all heavy":                   {[]float64{15, 15, 15, 15}, []model.NodeID{2, 3, 1, 2}, nil, Handover{}},
-		"a leader is down":            {[]float64{12, 1, 1, 10}, []model.NodeID{2, 2, 1, 2}, nil, Handover{}},
-	} {
-		topology, s := &journalpb.Topology{Drained: c.drained}, Survey{Leaders: c.leaders}
-		for lane := range uint32(5) {
-			topology.Lanes = append(topology.Lanes, &journalpb.LaneConfig{Replicas: []uint32{1 + lane%3, 1 + (lane+1)%3, 1 + (lane+2)%3}})
-		}
-		for _, megabytes := range c.megabytes {
-			s.Loads = append(s.Loads, Load{BytesPerS: megabytes * 1e6})
-		}
-		if got := s.Handover(limits, topology); got != c.want {
-			t.Errorf("%s: got %v, want %v", name, got, c.want)
-		}
 	}
 }
 

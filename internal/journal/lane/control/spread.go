@@ -2,15 +2,11 @@ package control
 
 import (
 	"math"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/balance"
-	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
 
 const (
@@ -23,8 +19,8 @@ const (
 
 // spreading is the part of the control lane's leader that evens out the load.
 type spreading struct {
-	steeredAt               time.Duration
-	handover, loan, surplus balance.Lasting
+	steeredAt     time.Duration
+	loan, surplus balance.Lasting
 }
 
 // survey reports false if there is nothing to spread, or too little is known.
@@ -52,9 +48,6 @@ func (c *Leader) spreadLoad() {
 	}
 	limits := c.settings.Limits.OrDefaults()
 	c.steer(survey.Passes(limits))
-	if next := survey.Handover(limits, c.topology); c.spreading.handover.For(limits.Patience, c.env.Uptime(), next.To != 0) {
-		c.handOver(next)
-	}
 	if c.staff.rosterWait == 0 {
 		c.lendWorkers(millicoresOf(survey), limits.Patience)
 	}
@@ -92,19 +85,6 @@ func (c *Leader) steer(passes []uint32) {
 	if passes != nil && now >= c.spreading.steeredAt+every {
 		c.spreading.steeredAt = now
 		c.control(&journalpb.Control{Kind: &journalpb.Control_Steer{Steer: &journalpb.Steer{Passes: passes}}})
-	}
-}
-
-// handOver changes the order of a lane's replicas, as an operator can.
-func (c *Leader) handOver(h balance.Handover) {
-	wanted := proto.CloneOf(c.topology)
-	wanted.Version++
-	replicas := wanted.Lanes[h.Lane].Replicas
-	at := slices.Index(replicas, uint32(h.To))
-	replicas[0], replicas[at] = replicas[at], replicas[0]
-	if next, err := logbook.NextTopology(c.topology, wanted, c.writer.Epoch); err == nil {
-		c.setTopology(next)
-		c.env.Log().Info("moving a lane's lead to a node with less to send", "lane", h.Lane, "to", h.To)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 func TestALaneThatIsLateToBeFoundedIsNotPassedOver(t *testing.T) {
 	c, env := smallLeader()
 	c.topology.Lanes, env.Clock = make([]*journalpb.LaneConfig, 3), time.Minute
-	c.standby.noteLoad(env.Self().Node, &meshpb.LaneReport{Lane: 2})
+	c.standby.noteLoad(&meshpb.LaneReport{Lane: 2})
 	if passes := c.aroundSilentLanes(); passes != nil {
 		t.Errorf("before lane 1 has begun, the passes are %v", passes)
 	}

@@ -57,13 +57,13 @@ func (s *Standby) Receive(from actor.Addr, msg any) bool {
 	case *meshpb.LaneReport:
 		if from.Node.Role() == model.Journal {
 			s.noteReport(m)
-			s.noteLoad(from.Node, m)
+			s.noteLoad(m)
 			s.hearsay.heard(s.log, from.Node, m)
 		}
 	case *meshpb.SharedReport:
 		if from.Node.Role() == model.Journal && m.Report != nil {
 			s.noteReport(m.Report)
-			s.noteLoad(model.NodeID(m.Sender), m.Report)
+			s.noteLoad(m.Report)
 		}
 	case *meshpb.ShareReports:
 		if from.Node == s.log.Leader {
@@ -106,9 +106,9 @@ func (s *Standby) report(lane int) *meshpb.LaneReport {
 	return s.reports[lane].LaneReport
 }
 
-func (s *Standby) noteLoad(from model.NodeID, m *meshpb.LaneReport) {
+func (s *Standby) noteLoad(m *meshpb.LaneReport) {
 	if m.Lane <= model.MaxLanes {
-		s.meter.Note(s.env.Uptime(), model.LaneID(m.Lane), balance.Sample{Leader: from, Bytes: m.Bytes, Millicores: int(m.Millicores), Cells: int(m.Cells)})
+		s.meter.Note(s.env.Uptime(), model.LaneID(m.Lane), balance.Sample{Bytes: m.Bytes, Millicores: int(m.Millicores), Cells: int(m.Cells)})
 	}
 }
 

@@ -92,7 +92,7 @@ func (c *Crew) Roll() *meshpb.Crew {
 
 // Advice says whose word against this leader counts. A worker is doubted only if the lane can do without it.
 func (c *Crew) Advice() reach.Advice {
-	advice := reach.Advice{Relieving: c.Placement.Relieving()}
+	var advice reach.Advice
 	working, slow := c.Placement.Crew()
 	if len(working) >= placement.Quorum {
 		advice.Spared = slow

@@ -217,19 +217,6 @@ func (l *Lane) noteRestart(node model.NodeID) {
 	}
 }
 
-// Relieving reports whether a worker that hears late awaits its verdict, or some slow worker's copy is behind.
-func (l *Lane) Relieving() bool {
-	if len(l.Those(Late)) > 0 {
-		return true
-	}
-	for shard := range l.Workers {
-		if len(l.laggards(shard)) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // laggards returns the slow workers whose copies of a shard are behind. The last has come least far, or is the newest.
 func (l *Lane) laggards(shard int) (nodes []model.NodeID) {
 	laps := slices.DeleteFunc(slices.Clone(l.laps[shard]), func(p *lap) bool {

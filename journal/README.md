@@ -21,6 +21,7 @@ from, and *early trials* are the measurements behind it.
 | [one-protocol](one-protocol.md) | Upgrades that roll from the last release, and one switch that ends them |
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
 | [zones](zones.md) | One chooser keeps each zone to a minority; problems by cause |
+| [one-admission-rule](one-admission-rule.md) | Windows that learn the cluster's pace, owners' turns, joined repeats and early refusals |
 | [shedding-overload](shedding-overload.md) | Rations for parts with a backlog, partly saved requests, and postponed bookings |
 
 ## The journal and the network

@@ -120,8 +120,7 @@ No hour has been run since.
 | A node's memory for callers | [One account](../docs/api.md#limits) prices connections, open requests and unread answers. Those that have stopped reading are ended first. |
 | A lane's room for early messages | Past 512 KiB a second, a caller's messages for an epoch that the gateway has not seen wait at the gateway. |
 | Starts | The control lane's leader charges each submission to its owner at once, until the workers and the grid's host report on it. See [Memory](../docs/operations.md#memory). |
-| The journal | A burst of messages enters in pieces of 4,096, at 520,000 a second. For each data lane, a researcher starts 512 jobs at once, and then 8,000 a second. |
-| The grid's time | The control lane admits inputs no faster than the grid executes them. Submissions, finishes and cancels pass the cells' requests. Checkpoints are made in steps between epochs. |
+| The journal and the grid's time | Owners take [turns](one-admission-rule.md), at the pace at which work is finished. A burst of messages enters in pieces of 4,096. The grid's checkpoints are made in steps between epochs. |
 | A worker's cores | Busy cells get all but one. When a cell is 20 ms behind and losing ground, 85% of them are divided among owners, by a journaled [ceiling](../docs/specification.md#inside-a-cell). The lane's leader grants the pace that two copies can keep. New jobs begin slowly if their owner is short of cores, or starts more cells than there are cores within 250 ms. |
 | A part's backlog | Past a second, its client messages are [rationed](shedding-overload.md), and its owner may wait for new windows. |
 | A worker's buffers | A cell waits with 2 MiB of crossings unstamped, or 32 KiB for the grid. A shard has 32 MiB for those, 64 MiB for unsettled ones, and 4 to 20 MiB for inputs. A worker keeps a quarter of its cells' share in unsettled crossings, and the rest on its disk. Inputs beyond 4 MiB a shard have half of that share between them. |

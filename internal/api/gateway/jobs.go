@@ -125,7 +125,7 @@ func (g *Gateway) change(ctx context.Context, id uint64, control *journalpb.Cont
 	if err != nil {
 		return nil, err
 	}
-	return g.effects.await(ctx, pushed, func(s uplink.State) bool { return s.Epoch >= saved },
+	return g.effectsOf(saved).await(ctx, pushed, func(s uplink.State) bool { return s.Epoch >= saved },
 		func(ctx context.Context) (*reprisev1.Job, error) { return g.job(ctx, id) })
 }
 

@@ -4,13 +4,15 @@ A script's record has the text's hash. So the exporter still writes all but the 
 """
 
 import math
+import re
 from bisect import bisect_left
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import chain
 from typing import NamedTuple
 
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
-from qiskit.circuit import Barrier, CircuitInstruction, Measure, Reset
+from qiskit.circuit import Barrier, Measure, Reset
+from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.circuit.tools import pi_check
 
 from .._script import edition
@@ -30,13 +32,24 @@ _FRACTIONS = sorted(
 _NEAR, _LEAST, _MOST = 1e-7, 1e-3, 50.0
 
 
+_BLOCK = re.compile(r"^gate (\w+).*?^\}\n", re.MULTILINE | re.DOTALL)
+_STANDARD = get_standard_gate_name_mapping()
+
+
 class _Frame(NamedTuple):
-    """What comes before the instructions, and the names in them."""
+    """What comes before the definitions of gates and after them, and the names of the bits."""
 
     head: str
+    declarations: str
     qubits: list[str]
     clbits: list[str]
-    gates: dict[str, str]
+
+
+class _Definition(NamedTuple):
+    """What a gate is called, and the blocks that define it and its parts, by their names."""
+
+    name: str
+    blocks: dict[str, str]
 
 
 _frames: dict[object, _Frame] = {}
@@ -47,19 +60,21 @@ def plain_text(circuit: QuantumCircuit) -> str | None:
     if not _has_plain_bits(circuit) or circuit.num_parameters or circuit.num_vars or circuit.num_stretches:
         return None
     instructions = list(circuit._data)
-    defined: dict[str, CircuitInstruction] = {}
+    gates: dict[str, str] = {}
+    blocks: dict[str, str] = {}
     for each in instructions:
         if not each.is_standard_gate():
             if not isinstance(each.operation, _OTHERS.get(each.name, ())) or not each.qubits:
                 return None
-        elif (name := each.name) not in _INCLUDED:
-            defined.setdefault(name, each)
-    if "global_phase" in defined or (defined and edition.IS_EARLIER):
-        return None
-    frame = _frame_of(circuit, defined)
+        elif (name := each.name) not in _INCLUDED and name not in gates:
+            if edition.IS_EARLIER or not (definition := _definition_of(name)):
+                return None
+            gates[name] = definition.name
+            blocks |= definition.blocks
+    frame = _frame_of(circuit)
     qubit = dict(zip(circuit.qubits, frame.qubits, strict=True)).__getitem__
-    clbits, gates = dict(zip(circuit.clbits, frame.clbits, strict=True)), frame.gates
-    lines = [frame.head]
+    clbits = dict(zip(circuit.clbits, frame.clbits, strict=True))
+    lines = [frame.head, *blocks.values(), frame.declarations]
     for each in instructions:
         name, operands = each.name, ", ".join(map(qubit, each.qubits))
         if params := each.params:
@@ -80,31 +95,36 @@ def _has_plain_bits(circuit: QuantumCircuit) -> bool:
     return circuit.num_qubits > 0 and fill(circuit.qregs, circuit.qubits) and fill(circuit.cregs, circuit.clbits)
 
 
-def _frame_of(circuit: QuantumCircuit, defined: dict[str, CircuitInstruction]) -> _Frame:
-    key = (*map(len, circuit.qregs), circuit.layout is None, None, *map(len, circuit.cregs), *defined)
+def _frame_of(circuit: QuantumCircuit) -> _Frame:
+    key = (*map(len, circuit.qregs), circuit.layout is None, None, *map(len, circuit.cregs))
     if frame := _frames.get(key):
         return frame
     sample = circuit.copy_empty_like()
     sample.barrier()
     for bit in sample.clbits:
         sample.measure(0, bit)
-    for each in defined.values():
-        sample.append(each)
-    before = QuantumCircuit.instances
     lines = anonymous_text(sample).splitlines(keepends=True)
-    QuantumCircuit.instances = before  # Definitions move it, and later circuits' names must not depend on this cache.
     barrier = len(lines) - len(sample.data)
-    calls = barrier + 1 + sample.num_clbits
-    frame = _Frame(
-        "".join(lines[:barrier]),
-        lines[barrier].removeprefix("barrier ").removesuffix(";\n").split(", "),
-        [line.partition(" = ")[0] for line in lines[barrier + 1 : calls]],
-        {name: line.replace("(", " ").split()[0] for name, line in zip(defined, lines[calls:], strict=True)},
-    )
+    qubits = lines[barrier].removeprefix("barrier ").removesuffix(";\n").split(", ")
+    clbits = [line.partition(" = ")[0] for line in lines[barrier + 1 :]]
     if len(_frames) >= _FRAMES_KEPT:
         _frames.clear()
-    _frames[key] = frame
-    return frame
+    return _frames.setdefault(key, _Frame("".join(lines[:2]), "".join(lines[2:barrier]), qubits, clbits))
+
+
+@cache
+def _definition_of(name: str) -> _Definition | None:
+    """Returns None for a gate on no qubit, or with a part that is not standard, which the exporter would number."""
+    if (gate := _STANDARD.get(name)) is None or not gate.num_qubits:
+        return None
+    before = QuantumCircuit.instances
+    sample = QuantumCircuit(gate.num_qubits)
+    sample.append(gate.base_class(*[1.0] * len(gate.params)), sample.qubits)
+    text = anonymous_text(sample)
+    QuantumCircuit.instances = before  # Later circuits are named by that, so it must not depend on this cache.
+    blocks = {found[1]: found[0] for found in _BLOCK.finditer(text)}
+    called = text.splitlines()[-1].replace("(", " ").split()[0]
+    return _Definition(called, blocks) if blocks.keys() <= _STANDARD.keys() else None
 
 
 def _angle(value: float) -> str:

@@ -9,7 +9,7 @@ from qiskit.circuit import Gate, Parameter
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.transpiler import CouplingMap
 
-from reprise.qiskit.names import anonymous_text
+from reprise.qiskit.names import SLOT, anonymous_text
 from reprise.qiskit.plain import plain_text
 
 GATES = [each for each in get_standard_gate_name_mapping().values() if isinstance(each, Gate) and each.num_qubits]
@@ -34,6 +34,15 @@ def test_any_standard_gates_on_any_registers_read_the_same(seed):
     check(circuit)
     line = CouplingMap.from_line(9)
     check(transpile(circuit, coupling_map=line, basis_gates=["ecr", "rz", "sx"], optimization_level=0))
+
+
+def test_a_templates_slots_read_the_same():
+    circuit, slots = QuantumCircuit(2, 1), [Parameter(f"{SLOT}{n}") for n in range(12)]
+    for slot in slots[::-1]:
+        circuit.rzz(slot, 0, 1), circuit.u(0.5, slot, slots[3], 1)
+    circuit.rx(math.pi * slots[0] - slots[1], 0)
+    check(circuit)
+    check(transpile(circuit, coupling_map=CouplingMap.from_line(2), optimization_level=0))
 
 
 def test_angles_near_fractions_of_pi_read_the_same():

@@ -11,12 +11,12 @@ from itertools import chain
 from typing import NamedTuple
 
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
-from qiskit.circuit import Barrier, Measure, Reset
+from qiskit.circuit import Barrier, Measure, Parameter, ParameterExpression, Reset
 from qiskit.circuit.library import get_standard_gate_name_mapping
 from qiskit.circuit.tools import pi_check
 
 from .._script import edition
-from .names import anonymous_text
+from .names import SLOT, anonymous_text
 
 # The gates of stdgates.inc. The exporter defines any other where it first comes.
 _STDGATES = "p x y z h s sdg t tdg sx rx ry rz cx cy cz cp crx cry crz ch swap ccx cswap cu id u1 u2 u3"
@@ -56,8 +56,11 @@ _frames: dict[object, _Frame] = {}
 
 
 def plain_text(circuit: QuantumCircuit) -> str | None:
-    """Returns None if the circuit has more than standard gates of fixed angles, measurements, resets and barriers."""
-    if not _has_plain_bits(circuit) or circuit.num_parameters or circuit.num_vars or circuit.num_stretches:
+    """Returns None if it has more than standard gates of numbers or slots, measurements, resets and barriers."""
+    if not _has_plain_bits(circuit) or circuit.num_vars or circuit.num_stretches:
+        return None
+    slots = [each.name for each in circuit.parameters]
+    if not all(name.startswith(SLOT) for name in slots):
         return None
     instructions = list(circuit._data)
     gates: dict[str, str] = {}
@@ -74,7 +77,7 @@ def plain_text(circuit: QuantumCircuit) -> str | None:
     frame = _frame_of(circuit)
     qubit = dict(zip(circuit.qubits, frame.qubits, strict=True)).__getitem__
     clbits = dict(zip(circuit.clbits, frame.clbits, strict=True))
-    lines = [frame.head, *blocks.values(), frame.declarations]
+    lines = [frame.head, *(f"input float[64] {name};\n" for name in slots), *blocks.values(), frame.declarations]
     for each in instructions:
         name, operands = each.name, ", ".join(map(qubit, each.qubits))
         if params := each.params:
@@ -100,6 +103,7 @@ def _frame_of(circuit: QuantumCircuit) -> _Frame:
     if frame := _frames.get(key):
         return frame
     sample = circuit.copy_empty_like()
+    sample.global_phase = 0
     sample.barrier()
     for bit in sample.clbits:
         sample.measure(0, bit)
@@ -127,9 +131,9 @@ def _definition_of(name: str) -> _Definition | None:
     return _Definition(called, blocks) if blocks.keys() <= _STANDARD.keys() else None
 
 
-def _angle(value: float) -> str:
+def _angle(value: float | ParameterExpression) -> str:
     if type(value) is not float:
-        return str(pi_check(value, output="qasm"))
+        return value.name if isinstance(value, Parameter) else str(pi_check(value, output="qasm"))
     if _LEAST < (size := abs(value)) < _MOST and _FRACTIONS[bisect_left(_FRACTIONS, size - _NEAR)] > size + _NEAR:
         return repr(value)
     return _special_angle(value)

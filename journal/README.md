@@ -153,6 +153,7 @@ from, and *early trials* are the measurements behind it.
 | [web](web.md) | Signing in, summaries on the server, and no framework |
 | [manual](manual.md) | Pages for one reader each, and one meaning for each word in the code |
 | [mitigation](mitigation.md) | Readout correction, extrapolation and twirls as sweeps; their error bars and cost |
+| [primitives-at-real-sizes](primitives-at-real-sizes.md) | Thousands of terms, gates and pubs, and shots that share a simulation |
 | [cirq](cirq.md) | Why the Cirq sampler writes its own OpenQASM |
 | [waiting-for-a-service](waiting-for-a-service.md) | How a status learns which services owe a job an answer |
 | [sign-on](sign-on.md) | A login is one token that gateways renew in place; what a maintainer may do |

@@ -126,20 +126,21 @@ func (w *markerWatcher) sendPiece(env actor.Env, d *decided) {
 
 // fits reports whether a lane's decisions go into one entry.
 func (d *decided) fits(lane model.LaneID) bool {
-	if d.bytes <= wal.MaxEntryBytes {
-		return true
-	}
+	return d.bytes <= wal.MaxEntryBytes || d.size(lane) <= wal.MaxEntryBytes
+}
+
+func (d *decided) size(lane model.LaneID) int {
 	size := len(d.marker)
 	for i := range d.decisions {
 		if d.decisions[i].Cell.Lane() == lane {
 			size += d.decisions[i].Size()
 		}
 	}
-	return size <= wal.MaxEntryBytes
+	return size
 }
 
 func (d *decided) entry(lane model.LaneID) []byte {
-	entry := slices.Clip(d.marker)
+	entry := append(make([]byte, 0, d.size(lane)), d.marker...)
 	for i := range d.decisions {
 		if d.decisions[i].Cell.Lane() == lane {
 			entry = d.decisions[i].Append(entry)

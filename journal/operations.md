@@ -77,7 +77,7 @@ Each had been changed after it failed. The first and the last have since been re
 ## Fine points of running a cluster
 
 - An idle cluster waits longer than `checkpoint_every`. A checkpoint comes early for a busy cluster with little state, or [a worker that must catch up](catching-up.md).
-- `cluster lost` must work without a leader, so only the receiving node's log names its author.
+- `cluster lost` must work without a leader, so its act is saved once lane 0 serves again. The command waits for that. If the command is interrupted and the node that took it dies first, only that node's log names the author.
 - Maintenance can be set for a provider or a device. A later change for one device overrides its provider's. If two operators change one thing at once, one command fails and changes nothing.
 - A node with an empty disk cannot tell which tokens have been revoked, so it takes none until it has reached other journal nodes.
 - A new replica reads its lane's history from the archive. So while the archive is down, a move that would endanger that history waits, and says why. A node that is down can always be replaced.

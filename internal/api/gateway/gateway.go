@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -94,6 +95,8 @@ type Gateway struct {
 	// growth, if set, returns the value of GrowthHeader.
 	growth      func() string
 	memberships *memberships
+	// declarations are the losses of nodes that are being journaled, or just were.
+	declarations sync.Map
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 	// These are nil without an archive.

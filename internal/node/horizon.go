@@ -32,6 +32,7 @@ type expiry struct {
 	mesh    *live.Node
 	history *keeper.Keeper
 	files   *files.Store
+	heeding gateway.Heeding
 
 	journaled atomic.Pointer[journalpb.GridHorizon]
 	stuck     atomic.Pointer[string]
@@ -48,6 +49,7 @@ func (e *expiry) problems() []string {
 func (e *expiry) start(ctx context.Context, api *gateway.Gateway, beside *sync.WaitGroup) {
 	collector := e.history.Collector(api.AskForCheckpoint)
 	if api.ServeHorizon(collector); collector != nil {
+		api.DoubtUntilHeeded(e.heeding)
 		beside.Go(func() { api.PostAmendments(ctx) })
 		beside.Go(func() { api.HeedAmendments(ctx) })
 		beside.Go(func() { e.follow(ctx, api) })

@@ -103,7 +103,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer history.Close()
-	expiring := &expiry{mesh: mesh, history: history, files: stored}
+	expiring := &expiry{mesh: mesh, history: history, files: stored, heeding: o.identity}
 	health := &journalHealth{api: &started, expiry: expiring, mesh: mesh, journal: journal, history: history, files: stored, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe, OutOfTouch: health.outOfTouch, Roll: known})
 	if err != nil {

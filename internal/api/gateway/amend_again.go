@@ -8,8 +8,6 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,37 +20,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
-// heeding is how far a node has come in repeating the amendments that its history has given up.
-type heeding struct {
-	done atomic.Bool
-	// holding ends once answers no longer wait for that: it is done, the archive has failed, or they have waited for noticeWait.
-	holding context.Context //nolint:containedctx // It is a signal that several may give.
-	release context.CancelFunc
-	timed   sync.Once
-}
-
-func newHeeding() *heeding {
-	h := new(heeding)
-	h.holding, h.release = context.WithCancel(context.Background())
-	return h
-}
-
-// awaitHeeded keeps a node's first answers from showing a job as it was before a lost amendment.
-func (g *Gateway) awaitHeeded(ctx context.Context) error {
-	h := g.heeding
-	if h == nil || h.holding.Err() != nil {
-		return nil //nolint:nilerr // That only says that it has ended.
-	} else if _, err := g.askHorizon(ctx); err != nil { // The time counts from when the grid answers.
-		return err
-	}
-	h.timed.Do(func() { time.AfterFunc(noticeWait, h.release) })
-	select {
-	case <-h.holding.Done():
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
 // HeedAmendments returns once the jobs have those that the archive has notice of. It needs an archive, and tries again after any error.
 func (g *Gateway) HeedAmendments(ctx context.Context) {
 	for ctx.Err() == nil && g.heedAmendments(ctx) != nil {
@@ -61,21 +28,55 @@ func (g *Gateway) HeedAmendments(ctx context.Context) {
 }
 
 func (g *Gateway) heedAmendments(ctx context.Context) error {
-	if g.heeding.done.Load() {
+	if g.known.doubts.heeded.Load() {
+		return nil
+	} else if _, err := g.doubt(ctx); err != nil {
+		return err
+	}
+	away := func() {
+		g.known.doubts.change(func(d *doubt) bool {
+			d.away = d.noticed == nil
+			return false
+		})
+	}
+	defer time.AfterFunc(archiveSilence, away).Stop()
+	err := g.collector.Archive.HeedAmendments(ctx, func(notices []archive.Amendment) error {
+		g.known.doubts.change(func(d *doubt) bool {
+			d.noticed, d.away = map[uint64]bool{}, false
+			for _, n := range notices {
+				d.noticed[n.Change.Job] = true
+			}
+			return false
+		})
+		return g.amendAllAgain(ctx, notices)
+	})
+	if err != nil {
+		away()
+		return err
+	} else if err := g.endDoubt(ctx); err != nil {
+		return err
+	}
+	g.known.doubts.heeded.Store(true)
+	return nil
+}
+
+// endDoubt first lets the remembered jobs catch up with what any node has repeated.
+func (g *Gateway) endDoubt(ctx context.Context) error {
+	if g.known.doubts.present.Load() == nil {
 		return nil
 	}
-	var unrepeated error
-	err := g.collector.Archive.HeedAmendments(ctx, func(notices []archive.Amendment) error {
-		unrepeated = g.amendAllAgain(ctx, notices)
-		return unrepeated
-	})
-	if err == nil {
-		g.heeding.done.Store(true)
+	present, err := g.askHorizon(ctx)
+	for ; err == nil && !g.known.hasFollowed(g.uplink.Jobs, present.Epoch); history.Sleep(ctx, epochPoll) {
+		err = cmp.Or(ctx.Err(), g.uplink.Jobs.Stalled())
 	}
-	if unrepeated == nil {
-		g.heeding.release()
+	if err != nil {
+		return err
+	} else if err := g.known.doubts.record.NoteHeeded(); err != nil {
+		g.log.Warn("cannot note that lost unshares and holds are repeated; the next start will ask the archive again", "error", err)
 	}
-	return err
+	g.known.doubts.endedBy.Store(present.Epoch)
+	g.known.doubts.change(func(*doubt) bool { return true })
+	return nil
 }
 
 // notice is another lineage's.

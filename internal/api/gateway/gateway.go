@@ -102,7 +102,6 @@ type Gateway struct {
 	// These are nil without an archive.
 	collector *horizon.Collector
 	outbox    *outbox
-	heeding   *heeding
 
 	largestPartMiB  uint32
 	foundingWorkers int
@@ -219,13 +218,12 @@ func (g *Gateway) Close() error {
 }
 
 func (g *Gateway) query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
-	if err := g.awaitHeeded(ctx); err != nil {
-		return nil, err
-	}
 	asker := memberOf(ctx)
 	query.Viewer, query.PlainToken = asker.viewer, asker.plain
 	asked := time.Now()
-	answer, err := g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
+	answer, err := g.pastDoubt(ctx, func() (*journalpb.Answer, error) {
+		return g.fetch(ctx, query, func() (*journalpb.Answer, error) { return g.uplink.Query(ctx, query) })
+	})
 	if err == nil {
 		g.memberships.Add(asker, membership{answer.Projects, asked})
 		g.markExpired(answer.Jobs, answer.HorizonEpoch)

@@ -32,7 +32,7 @@ const storeAnswersWithin = 500 * time.Millisecond
 // ServeHorizon lets operators move the horizon, unless the collector is nil. It comes before Serve.
 func (g *Gateway) ServeHorizon(collector *horizon.Collector) {
 	if g.collector = collector; collector != nil {
-		collector.Lenders, g.outbox, g.heeding = g.lenders, newOutbox(), newHeeding()
+		collector.Lenders, g.outbox = g.lenders, newOutbox()
 	}
 }
 

@@ -30,7 +30,9 @@ func final(job *reprisev1.Job) bool { return job.State >= reprisev1.JobState_JOB
 func (g *Gateway) catalog(ctx context.Context, query *journalpb.Query, present *journalpb.Answer) (*journalpb.Answer, error) {
 	query = proto.CloneOf(query) // A grid that was asked too may still be reading it.
 	query.Viewer, query.Projects = access.CallerOf(ctx).Viewer(), present.Projects
-	answer, err := g.catalogFor(ctx, query, present.Epoch)
+	answer, err := g.pastDoubt(ctx, func() (*journalpb.Answer, error) {
+		return g.catalogFor(ctx, query, max(present.Epoch, g.known.doubts.endedBy.Load())) // A doubt may have ended since the grid answered.
+	})
 	g.markExpired(answer.GetJobs(), present.HorizonEpoch)
 	markOmittedFaults(answer.GetJobs())
 	return answer, err

@@ -29,6 +29,7 @@ type knownJobs struct {
 	followed    atomic.Uint64
 	// stalled says that the feed has brought nothing for seconds.
 	stalled atomic.Bool
+	doubts  doubts
 }
 
 // outline is a job without its arguments and result, which can be large.
@@ -104,10 +105,14 @@ func (k *knownJobs) peek(id uint64) *outline {
 // current returns a job if the caller's right can be judged by it, or nil.
 func (k *knownJobs) current(caller access.Caller, id uint64) *outline {
 	o := k.peek(id)
-	if o == nil || o.unstarted && !o.ended || caller.Job != 0 && caller.Job != id || !caller.Operator && caller.User != o.owner && (k.outdated(id, o) || k.stalled.Load()) {
+	if o == nil || o.unstarted && !o.ended || caller.Job != 0 && caller.Job != id || !caller.Operator && caller.User != o.owner && (k.outdated(id, o) || k.stalled.Load() || k.inDoubt(id, o)) {
 		return nil
 	}
 	return o
+}
+
+func (k *knownJobs) inDoubt(id uint64, o *outline) bool {
+	return k.doubts.present.Load().covers(id, o.parent)
 }
 
 // outdated reports whether an ended job may have been amended since its outline. The feed may tell only that it was, and not how.
@@ -145,6 +150,15 @@ func (k *knownJobs) follow(ctx context.Context, feed *uplink.Feed) {
 			return
 		}
 	}
+}
+
+// hasFollowed reports whether every change up to an epoch has been taken. The feed has no update for an epoch without one.
+func (k *knownJobs) hasFollowed(feed *uplink.Feed, epoch uint64) bool {
+	if feed.Epoch() < epoch {
+		return false
+	}
+	updates, _, _ := feed.After(k.followed.Load())
+	return len(updates) == 0 || updates[0].Epoch > epoch
 }
 
 func (k *knownJobs) take(update *meshpb.GridUpdate, afterGap bool) {
@@ -194,7 +208,7 @@ func (g *Gateway) knownOutline(ctx context.Context, id uint64) (*outline, error)
 
 func (g *Gateway) freshOutline(ctx context.Context, id uint64) (*outline, error) {
 	followed := g.known.followed.Load()
-	job, err := g.job(ctx, id)
+	job, err := g.job(context.WithValue(ctx, routingKey{}, true), id)
 	if err != nil {
 		return nil, err
 	}

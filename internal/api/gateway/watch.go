@@ -68,12 +68,15 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 
 // visibleIn returns the caller's part of each update, so that a watcher which stops reading keeps no more than that.
 func (g *Gateway) visibleIn(ctx context.Context, updates []*meshpb.GridUpdate) (parts []*meshpb.GridUpdate, _ error) {
+	routing := context.WithValue(ctx, routingKey{}, true) // An owner is told of the repetition as of any other change.
 	for _, update := range updates {
 		part := &meshpb.GridUpdate{Epoch: update.Epoch, Amended: update.Amended}
 		for _, job := range update.Jobs {
 			right, err := g.rightTo(ctx, &outline{owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), readableBy: job.Spec.GetReadableBy()})
 			if err != nil {
 				return nil, err
+			} else if right > noRight && g.known.doubts.present.Load().bars(routing, job) {
+				return nil, connect.NewError(connect.CodeUnavailable, errInDoubt)
 			} else if right > noRight {
 				part.Jobs = append(part.Jobs, job)
 			}

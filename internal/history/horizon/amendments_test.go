@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 )
@@ -181,4 +185,53 @@ func TestARepeatedHoldMissesTheMembersThatALostMoveHasDeleted(t *testing.T) {
 	w.awaitCollected(uint64(horizon))
 	w.wantMarks(want)
 	w.wantExpired(array.Id + 1)
+}
+
+func TestWhoMayHaveBeenUnsharedIsKeptOutUntilTheNoticesAreRead(t *testing.T) {
+	t.Parallel()
+	w := &world{keepLocal: time.Hour}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	submit := func() uint64 {
+		return w.Wait(w.Submit(large, &reprisev1.JobSpec{ReadableBy: []string{"bob", "eve"}})).Id
+	}
+	want := func(when, reader string, id uint64, code connect.Code) {
+		t.Helper()
+		as := w.Client.As(reader)
+		if code == connect.CodeUnavailable {
+			as = as.RetryingFor(3 * time.Second)
+		}
+		if _, err := as.Job(t.Context(), id); (err == nil) != (code == 0) || err != nil && connect.CodeOf(err) != code {
+			t.Errorf("%s, %s asks for job %d and gets %v, want code %d", when, reader, id, err, code)
+		}
+		if code == 0 {
+			return
+		}
+		if listed, _ := client.Call(t.Context(), as, client.API.ListJobs, &reprisev1.ListJobsRequest{Before: id + 1}); len(listed.GetJobs()) > 0 {
+			t.Errorf("%s, %s is shown %v", when, reader, listed.Jobs)
+		}
+	}
+	old, putBack := submit(), w.copyFolders()
+	w.change(old, &reprisev1.AmendJobRequest{Unshare: []string{"eve"}})
+	putBack()
+	w.objects.SetFault(hungAt("amendments/"))
+	w.startAcceptingLoss(true)
+	want("without the notices", "eve", old, connect.CodeUnavailable)
+	want("without the notices", "", old, 0)
+	want("without the notices", "eve", submit(), 0)
+
+	w.objects.SetFault(nil)
+	want("with them", "eve", old, connect.CodeNotFound)
+	for _, url := range w.Client.Endpoints() { // Each node must have read them.
+		api := reprisev1connect.NewRepriseServiceClient(w.Client.As("bob").HTTP(), url)
+		historytest.Eventually(t, "an answer for bob", func() bool {
+			_, err := api.GetJob(t.Context(), connect.NewRequest(&reprisev1.GetJobRequest{Job: old}))
+			return err == nil
+		})
+	}
+	w.Stop(w.Nodes()...)
+	w.objects.SetFault(hungAt("amendments/"))
+	w.Start(w.Nodes()...)
+	want("after a restart without them", "bob", old, 0)
+	want("after a restart without them", "eve", old, connect.CodeNotFound)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,7 +23,17 @@ const (
 	batchBytes = 4 << 20
 )
 
-type jobCall = gather.Call[batchedCall, *reprisev1.JobCallResult]
+type jobCall = gather.Call[batchedCall, batchedResult]
+
+// batchedResult is empty if the call is to be made alone.
+type batchedResult struct {
+	*reprisev1.JobCallResult
+	// err is the whole batch's.
+	err error
+}
+
+// errRegather has a call join the next batch to the same node.
+var errRegather = errors.New("the call's batch has ended")
 
 type batchedCall struct {
 	*reprisev1.JobCall
@@ -36,7 +45,7 @@ type batching struct {
 	API
 	pipes    *pipes
 	batches  reprisev1connect.BatchServiceClient
-	gatherer gather.Gatherer[batchedCall, *reprisev1.JobCallResult]
+	gatherer gather.Gatherer[batchedCall, batchedResult]
 }
 
 func newBatching(alone API, batches reprisev1connect.BatchServiceClient, pipes *pipes) *batching {
@@ -71,8 +80,12 @@ func (b *batching) Cancel(ctx context.Context, r *connect.Request[reprisev1.Canc
 
 // call returns neither a job nor an error if the call is to be made alone.
 func (b *batching) call(ctx context.Context, header http.Header, call *reprisev1.JobCall) (*reprisev1.Job, error) {
-	result, err := b.gatherer.Ask(ctx, batchedCall{withHeaders(call, header), historyOf(ctx)})
-	return result.GetJob(), cmp.Or(err, failureOf(result))
+	for {
+		result, err := b.gatherer.Ask(ctx, batchedCall{withHeaders(&reprisev1.JobCall{Kind: call.Kind}, header), historyOf(ctx)})
+		if !errors.Is(result.err, errRegather) {
+			return result.GetJob(), cmp.Or(err, result.err, failureOf(result.JobCallResult))
+		}
+	}
 }
 
 func withHeaders(call *reprisev1.JobCall, header http.Header) *reprisev1.JobCall {
@@ -91,13 +104,10 @@ func failureOf(result *reprisev1.JobCallResult) error {
 	return failure
 }
 
-// send leaves each call to its caller if it has neither company nor a pipe, or if the batch fails, which may be another call's fault.
+// send leaves each call to its caller if it has neither company nor a pipe, or if the batch is rejected, which may be another call's fault.
+// After any other failure the calls go on together, as each alone would carry its program and cost a request.
 func (b *batching) send(ctx context.Context, calls []*jobCall) {
-	defer func() {
-		for _, call := range calls {
-			call.Answer(nil)
-		}
-	}()
+	defer answerAll(calls, nil)
 	request, sent := batchOf(calls)
 	if len(sent) == 0 {
 		return
@@ -112,24 +122,49 @@ func (b *batching) send(ctx context.Context, calls []*jobCall) {
 		}
 	}
 	if p := b.pipes.use(sent[0].Question.JobCall, shared); p != nil {
-		p.call(ctx, request.Msg, func(call int, result *reprisev1.JobCallResult) { sent[call].Answer(result) })
+		p.call(ctx, request.Msg, func(call int, result *reprisev1.JobCallResult) { sent[call].Answer(batchedResult{result, nil}) })
+		if p.ctx.Err() != nil {
+			answerAll(sent, errRegather)
+		}
 		return
 	} else if len(calls) == 1 {
 		return
 	}
 	request.Header().Set("Authorization", sent[0].Question.Authorization)
+	err := b.changeJobs(ctx, request, sent)
+	if _, unsendable := errors.AsType[invalidText](err); err == nil || unsendable || !transient(err) {
+		return
+	} else if _, refused := retryHint(err); refused { // It is of the caller whose token the batch bore.
+		for _, call := range sent {
+			if call.Question.Authorization != sent[0].Question.Authorization {
+				call.Answer(batchedResult{err: errRegather})
+			}
+		}
+	}
+	answerAll(sent, err)
+}
+
+func (b *batching) changeJobs(ctx context.Context, request *connect.Request[reprisev1.ChangeJobsRequest], sent []*jobCall) error {
 	stream, err := b.batches.ChangeJobs(ctx, request)
 	if err != nil {
-		return
+		return err
 	}
 	defer stream.Close()
 	for stream.Receive() {
 		b.pipes.heard()
 		for _, result := range stream.Msg().Results {
 			if int(result.Call) < len(sent) {
-				sent[result.Call].Answer(result)
+				sent[result.Call].Answer(batchedResult{result, nil})
 			}
 		}
+	}
+	return stream.Err()
+}
+
+// answerAll ends the calls that have no answer yet.
+func answerAll(calls []*jobCall, err error) {
+	for _, call := range calls {
+		call.Answer(batchedResult{err: err})
 	}
 }
 
@@ -142,7 +177,7 @@ func batchOf(calls []*jobCall) (_ *connect.Request[reprisev1.ChangeJobsRequest],
 			size -= len(submit.GetSource())
 		}
 		if size > room {
-			c.Answer(nil)
+			c.Answer(batchedResult{})
 			continue
 		}
 		if submit.GetSource() != "" {
@@ -162,23 +197,5 @@ func batchOf(calls []*jobCall) (_ *connect.Request[reprisev1.ChangeJobsRequest],
 // callControl is CallSlow for a call that submits or changes a job.
 func callControl[Req, Res any](ctx context.Context, c *Client, expected time.Duration, method Method[Req, Res], req *Req) (*Res, error) {
 	all := c.endpoints.Load()
-	return callAny(ctx, c, all.control, all.answered, expected, method, req)
-}
-
-// answerTimes holds when each endpoint last answered such a call.
-type answerTimes []atomic.Pointer[time.Time]
-
-func (a answerTimes) note(endpoint int) {
-	if a != nil {
-		a[endpoint].Store(new(time.Now()))
-	}
-}
-
-// working reports whether an endpoint is answering other calls. One that waits there is in a queue, which a second attempt would lengthen.
-func (a answerTimes) working(endpoint int) bool {
-	if a == nil {
-		return false
-	}
-	at := a[endpoint].Load()
-	return at != nil && time.Since(*at) < 2*minHedge
+	return callAny(ctx, c, all.control, all.standings, expected, method, req)
 }

@@ -35,7 +35,8 @@ func withVersion[Req any](ctx context.Context, c *Client, req *Req) (*Req, error
 	case *reprisev1.ControlDeviceRequest:
 		question.Change = &reprisev1.GetVersionRequest_Device{Device: asked}
 	}
-	now, err := callAny(ctx, c, c.apis(), nil, 0, API.GetVersion, question)
+	all := c.endpoints.Load()
+	now, err := callAny(ctx, c, all.apis, all.standings, 0, API.GetVersion, question)
 	if err != nil {
 		return nil, err
 	}

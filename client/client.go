@@ -58,7 +58,7 @@ type cluster struct {
 	openPipes sync.Map
 	listening atomic.Int32
 	endpoints atomic.Pointer[endpoints]
-	// preferred is the endpoint that last answered first.
+	// preferred is the endpoint that calls go to first.
 	preferred  atomic.Int32
 	preference atomic.Pointer[preference]
 	comparison comparison

@@ -21,8 +21,8 @@ type endpoints struct {
 	// apis share one connection to each node. plain ones take a connection for each call under way.
 	apis, plain []API
 	// control are for calls that change jobs.
-	control  []API
-	answered answerTimes
+	control   []API
+	standings []standing
 }
 
 func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
@@ -31,7 +31,7 @@ func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
 	over := func(transport http.RoundTripper) *http.Client {
 		return &http.Client{Transport: authorizer{c, transport, nil}}
 	}
-	all := &endpoints{version: version, urls: urls, answered: make(answerTimes, len(urls))}
+	all := &endpoints{version: version, urls: urls, standings: newStandings(len(urls))}
 	for i, url := range urls {
 		url = strings.TrimRight(url, "/")
 		api := reprisev1connect.NewRepriseServiceClient(over(c.transport), url, options)
@@ -39,7 +39,7 @@ func (c *cluster) newEndpoints(version uint64, urls []string) *endpoints {
 		all.apis = append(all.apis, piping{api, messages})
 		all.plain = append(all.plain, piping{reprisev1connect.NewRepriseServiceClient(over(c.plainTransport), url, options), messages})
 		batches := reprisev1connect.NewBatchServiceClient(over(c.batchTransport), url, options)
-		all.control = append(all.control, newBatching(api, batches, &pipes{cluster: c, url: url, heard: func() { all.answered.note(i) }}))
+		all.control = append(all.control, newBatching(api, batches, &pipes{cluster: c, url: url, heard: all.standings[i].hear}))
 	}
 	return all
 }

@@ -66,23 +66,7 @@ func (c *Client) compareGateways(apis []API) {
 		}
 		time.Sleep(roundGap)
 	}
-	if c.preferred.CompareAndSwap(preferred, int32(rival)) {
-		c.announcePreference()
-	}
-}
-
-// preference ends when the client comes to prefer another node.
-type preference struct {
-	context.Context
-	end context.CancelFunc
-}
-
-func (c *cluster) announcePreference() {
-	next := new(preference)
-	next.Context, next.end = context.WithCancel(context.Background())
-	if last := c.preference.Swap(next); last != nil {
-		last.end()
-	}
+	c.move(preferred, rival)
 }
 
 func slower(took, than time.Duration) bool { return took-than > max(noticeable, than/3) }

@@ -35,7 +35,8 @@ func TestBusyClientLeavesASlowGatewayAndOnlyThat(t *testing.T) {
 				gateway.roundTrip.Store(int64(test.roundTrip))
 				apis = append(apis, gateway)
 			}
-			c.endpoints.Store(&endpoints{apis: apis})
+			c.endpoints.Store(&endpoints{apis: apis, standings: newStandings(len(apis))})
+			c.announcePreference()
 			callFor := func(d time.Duration) int32 {
 				for end := time.Now().Add(d); time.Now().Before(end); {
 					if _, err := Call(t.Context(), c, API.WhoAmI, &reprisev1.WhoAmIRequest{}); err != nil {

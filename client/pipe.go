@@ -15,7 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// A busy client streams its calls through a pipe, which is one request without an end. A call whose pipe breaks is made again alone.
+// A busy client streams its calls through a pipe, which is one request without an end. A call whose pipe breaks is made again without it.
 const (
 	pipePath = "/reprise.v1.Pipe"
 	// A pipe is opened after busyCalls within pipeIdle, and closed once it has had none for that long.

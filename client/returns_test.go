@@ -34,7 +34,8 @@ func TestCallersAnsweredTogetherShareTheirNextRequest(t *testing.T) {
 	const callers, rounds, step = 32, 6, 10 * time.Microsecond
 	synctest.Test(t, func(t *testing.T) {
 		node, c := new(committer), &Client{cluster: new(cluster), retryFor: time.Minute}
-		c.endpoints.Store(&endpoints{apis: []API{node}, plain: []API{node}})
+		c.endpoints.Store(&endpoints{apis: []API{node}, plain: []API{node}, standings: newStandings(1)})
+		c.announcePreference()
 		c.now.Store(&reading{epoch: 1, taken: time.Now()})
 		s, err := c.OpenSession(t.Context(), nil)
 		if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,7 +41,7 @@ func awaitRoom[T any](ctx context.Context, c *Client, call func() (T, error)) (T
 		}
 		pause, _ := retryHint(err)
 		select {
-		case <-time.After(pause + rand.N(pause+1)):
+		case <-time.After(jittered(pause)):
 		case <-ctx.Done():
 			return response, fmt.Errorf("%w while waiting: %w", ctx.Err(), err)
 		}

@@ -83,7 +83,7 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 			err = connect.NewError(connect.CodeUnavailable, io.ErrUnexpectedEOF)
 		}
 		if heard || brokenSince.IsZero() {
-			brokenSince, retries.failures = time.Now(), 0
+			brokenSince, retries.failures, retries.refusals = time.Now(), 0, 0
 		}
 		if wasOpen = wasOpen || heard; s.patient && wasOpen && connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable {
 			brokenSince = time.Now()
@@ -96,7 +96,7 @@ func (s subscription[Req, Res]) run(ctx context.Context, c *Client) error {
 			return c.gaveUp(err)
 		}
 		select {
-		case <-time.After(max(pause, minBackoff)):
+		case <-time.After(max(pause, failureWaits.First)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

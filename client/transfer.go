@@ -12,13 +12,15 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 )
 
 // FilesPath is where the bytes of jobs' files go in and out. files.proto says how.
 const FilesPath = "/reprise.v1.Files"
 
 // A request that moves no byte for transferPatience goes to the next node. That allows for a queue of others' pieces, and doubles with each round of the nodes.
-const transferPatience, mostDoublings = 10 * time.Second, 3
+var transferPatience = backoff.Waits[time.Duration]{First: 10 * time.Second, Most: 80 * time.Second}
 
 var errSilent = errors.New("the node has gone silent")
 
@@ -63,7 +65,7 @@ func (t *transfer) persist(ctx context.Context, try attempt) error {
 	retries, hopeAt := retries{client: t.Client}, time.Now()
 	for {
 		urls, node := t.endpoints.Load().urls, t.node.Load()
-		endpoint, patience := int(node)%len(urls), transferPatience<<min(retries.failures/len(urls), mostDoublings)
+		endpoint, patience := int(node)%len(urls), transferPatience.Nth(retries.failures/len(urls))
 		call, cancel := context.WithCancelCause(ctx)
 		watch := time.AfterFunc(patience, func() { cancel(errSilent) })
 		gained, refused, err := try(call, strings.TrimRight(urls[endpoint], "/")+FilesPath, func() { watch.Reset(patience) })
@@ -75,7 +77,7 @@ func (t *transfer) persist(ctx context.Context, try attempt) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case gained:
-			retries.failures, hopeAt = 0, time.Now()
+			retries.failures, retries.refusals, hopeAt = 0, 0, time.Now()
 		}
 		pause, final := retries.after(endpoint, err)
 		if final != nil {

@@ -52,7 +52,7 @@ func (s *Session) holdBack(runs []*run, response *reprisev1.SendResponse) []*run
 		unsaved[[2]uint64{u.Job, uint64(u.Part)}] = u
 	}
 	s.client.counters.refusals.Add(uint64(len(response.Unsaved)))
-	pause := time.Duration(response.RetryAfterMs) * time.Millisecond
+	pause := jittered(time.Duration(response.RetryAfterMs) * time.Millisecond)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(runs), func(r *run) bool {

@@ -56,6 +56,7 @@ from, and *early trials* are the measurements behind it.
 | [versions-of-changes](versions-of-changes.md) | Why a change names the version that it replaces |
 | [client-messages](client-messages.md) | A reply in the same call, sending ahead, and why plain HTTP is no faster |
 | [client-speed](client-speed.md) | Callers who share a request, requests that share a packet, and where a plain call's time goes |
+| [budget-of-repeats](budget-of-repeats.md) | When a client repeats a call, and when it moves to another node |
 | [reads](reads.md) | Lists from the catalog, and a share of each node for each researcher |
 | [gateway](gateway.md) | Taking any request at any node, and telling slow from cut off |
 | [operations](operations.md) | Moving replicas and workers under load, and the scrub |

@@ -47,6 +47,8 @@ _TELL_AFTER_S = 10.0
 # A call gets this long even if its caller has no time left, so that a timeout of 0 still looks once.
 _LEAST_TIME_S = 1.0
 _MIN_PAUSE_S, _MAX_PAUSE_S = 0.005, 0.25
+# A refusal is mostly the leader's, which every node repeats. Now and then another is tried, as one may lack room.
+_REFUSALS_TO_LEAVE = 4
 # A reading of the cluster's time is of use for this long. The slack keeps a message from waiting for a lane behind it.
 _READING_LIFE_S, _EPOCH_SLACK = 60, 500
 # A node may wait this long for another that has a piece of a file.
@@ -304,7 +306,7 @@ class Attempts:
         self.progressed()
 
     def progressed(self) -> None:
-        self._failures = self._silences = 0
+        self._failures = self._silences = self._refusals = 0
         self._began_at = time.monotonic()
         self._give_up_at = self._began_at + self._transport.retry_for_s + self._takes_s
 
@@ -347,7 +349,10 @@ class Attempts:
         if time.monotonic() + pause >= self._give_up_at:
             advice = "`reprise cluster` shows what is unhealthy"
             raise Unavailable("unavailable", f"gave up after {transport.retry_for_s:g} s ({cause}); {advice}") from None
-        self._node = transport.preferred = (self._node + 1) % nodes
+        refused = isinstance(error, Transient) and error.pause_s is not None
+        self._refusals += refused
+        if not refused or self._refusals % _REFUSALS_TO_LEAVE == 0:
+            self._node = transport.preferred = (self._node + 1) % nodes
         if self._deadline.passed:
             raise TimeoutError(f"the cluster has not answered in time ({cause})") from None
         time.sleep(pause)
@@ -359,7 +364,7 @@ class Attempts:
 
     def _pause(self, error: Exception) -> float:
         if isinstance(error, Transient) and error.pause_s is not None:
-            return error.pause_s * random.uniform(1, 1.25)
+            return error.pause_s * random.uniform(1, 1.5)
         beyond_first_round = self._failures - len(self._transport.endpoints)
         if beyond_first_round < 0:
             return 0

@@ -13,13 +13,17 @@ import (
 func TestASilentScriptReadsInterruptedWhileANeighbourHoldsUpTheChain(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t), t.Context()
+	verified := func() uint64 {
+		return call(t, c.operator, client.API.GetCluster, &reprisev1.GetClusterRequest{}).VerifiedEpoch
+	}
+	job := must(c.operator.Submit(ctx, must(record.Submission(record.Manifest{Format: record.Version, Main: "fit.py"}, &reprisev1.JobSpec{}))))
+	eventually(t, "the script's own start, which may be an errand too", func() bool { return verified() > job.StartEpoch })
 	c.errands.Lock()
 	defer c.errands.Unlock()
-	job := must(c.operator.Submit(ctx, must(record.Submission(record.Manifest{Format: record.Version, Main: "fit.py"}, &reprisev1.JobSpec{}))))
 	stuck := submit(t, c.operator, "def main(args):\n    mix(1, 2000000)\n")
 
 	eventually(t, "the script to read as interrupted", func() bool { return must(c.operator.Job(ctx, job.Id)).ShownState == record.Interrupted })
-	if epoch := call(t, c.operator, client.API.GetCluster, &reprisev1.GetClusterRequest{}).VerifiedEpoch; epoch >= stuck.StartEpoch {
+	if epoch := verified(); epoch >= stuck.StartEpoch {
 		t.Fatalf("the chain went on to epoch %d", epoch)
 	}
 }

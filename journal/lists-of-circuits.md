@@ -26,7 +26,7 @@ My first version of that looped until the clock had passed, and never ended unde
 ## Writing a circuit
 
 Qiskit's exporter builds a tree for each instruction, and compares each angle with 512 fractions. Its text cannot change, since scripts' records have its hash. So the exporter still writes the declarations and definitions, once for each shape of
-registers and gates, and `plain.py` adds the instructions. Tests compare the two on every standard gate, and on angles near each fraction. Defining a gate moves the counter by which Qiskit names circuits, so a cache would have
+registers and for each gate, and `plain.py` adds the instructions. Tests compare the two on every standard gate, and on angles near each fraction. Defining a gate moves the counter by which Qiskit names circuits, so a cache would have
 made a resumed script's names differ. The counter is put back, and a script of the earlier edition keeps the exporter for such circuits.
 
 ## A vendor's jobs
@@ -56,7 +56,10 @@ Times before are ten times those of a tenth of the list. The changes were not ti
 | Added to a round of `backend.run`, in ms | 9.8 to 11.0 | 5.0, once | 5.3 to 7.8 | 4.8 to 7.3 | |
 | Added to a round of a Sampler, in ms | 8.6 to 13.4 | 7.9, once | 8.0 to 11.0 | 7.3 to 11.8 | |
 
-The aims were 1.5 times Aer's time, and 5 ms a round. Random and wide circuits miss the first, and loops the second.
+The aims were 1.5 times Aer's time, and 5 ms a round. Random and wide circuits miss the first, and loops the second. Two changes came after that table:
+
+- Definitions were at first cached with the registers, by the order of their gates, so nearly every random circuit missed. Cached apart, one takes 0.16 ms to export.
+- A primitive exports its template in each round. The quick writer now takes its slots, and a Sampler's round makes 3,400 calls of functions in place of 7,400.
 
 ## Limits
 

@@ -35,7 +35,7 @@ def run(binary: str, scale: str, variant: str, folder: pathlib.Path) -> None:
     if "small" in variant:
         cores = sorted(os.sched_getaffinity(0))
         for node, own in {1: cores[-4:], 2: cores[-8:-4], 3: cores[-9:-8], 4: cores[-10:-9], 5: cores[-11:-10]}.items():
-            pid = next(cluster.rglob(f"journal-{node}.pid")).read_text().split()[0]
+            pid = subprocess.check_output(["pgrep", "-P", str(bench.pid), "-f", f"node journal-{node} "], text=True).strip()
             subprocess.run(["taskset", "-apc", ",".join(map(str, own)), pid], stdout=subprocess.DEVNULL, check=True)
     for zone in (3, 4, 5, 2) if "planned" in variant else ():
         time.sleep(2)

@@ -11,6 +11,8 @@ const (
 	// No harm is believed before shortestWait, or before so many commits that a few lucky writes cannot explain it.
 	shortestWait = 100 * time.Millisecond
 	luckyCommits = 8
+	// Noise, as when a load begins, often adds less than noise, but seldom for noiseLasts.
+	noise, noiseLasts = 50 * time.Millisecond, 250 * time.Millisecond
 
 	// A move has helped once its reason has been gone for relief, and one is forgotten for each forgetAfter without that reason.
 	relief, forgetAfter = 2 * time.Second, 15 * time.Second
@@ -115,6 +117,9 @@ func (j *Judge) forget(now time.Duration, reason Reason) {
 
 func (j *Judge) wait(reason Reason, harm time.Duration, best Replica, least time.Duration) time.Duration {
 	wait := max(time.Duration(price/float64(harm)), shortestWait)
+	if harm < noise {
+		wait = max(wait, noiseLasts)
+	}
 	switch {
 	case reason == Slow:
 		least = max(least, luckyCommits*best.Delay)

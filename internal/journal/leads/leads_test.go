@@ -121,7 +121,7 @@ func TestTheGraverTheHarmTheShorterTheWait(t *testing.T) {
 		leader Replica
 		want   time.Duration
 	}{
-		{Replica{Sick: true}, 120 * ms}, {Replica{Delay: 20 * ms}, 120 * ms}, {Replica{Delay: 5 * ms}, 280 * ms},
+		{Replica{Sick: true}, 120 * ms}, {Replica{Delay: 80 * ms}, 120 * ms}, {Replica{Delay: 5 * ms}, 280 * ms},
 		{Replica{Away: true}, 2520 * ms}, {Replica{Held: 1}, 10 * time.Second},
 	} {
 		if got := reign(new(Memory), time.Minute, always(c.leader, Replica{})); got != c.want {

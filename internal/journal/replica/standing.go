@@ -21,6 +21,8 @@ const (
 	namedFor = time.Minute
 	// heavyPatience gives the leader of a heavy lane time to share its sending, before it counts as slow.
 	heavyPatience = time.Second
+	// Where all machines stall for longer than a pulse, a leader must be slow for starvedFactor times the excess.
+	starvedFactor = 100
 )
 
 func pollGap(sinceNews time.Duration) time.Duration {
@@ -144,6 +146,15 @@ func (g *Group) table() leads.Table {
 	return t
 }
 
+// starvedPatience is long where even the most punctual follower has lately stalled. Its turn to be slow will then come.
+func (g *Group) starvedPatience(others []leads.Replica) time.Duration {
+	late := baseGrace
+	for _, other := range others {
+		late = min(late, g.peer(other.Node).lateness)
+	}
+	return starvedFactor * (late - pulseEvery)
+}
+
 // reviewLead is a leader's duty. It wakes a quiet lane only while there is news.
 func (g *Group) reviewLead() {
 	r := &g.lead.review
@@ -156,7 +167,7 @@ func (g *Group) reviewLead() {
 	r.at = g.now
 	t := g.table()
 	g.config.Holdings.Hold(g.config.Lane, t.Weight)
-	patience := leads.Patience{leads.Slow: 2 * (g.grace() - baseGrace)}
+	patience := leads.Patience{leads.Slow: max(2*(g.grace()-baseGrace), g.starvedPatience(t.Others))}
 	if !slices.ContainsFunc(t.Others, func(x leads.Replica) bool { return x.Stranded+1 < t.Leader.Stranded }) {
 		patience[leads.Stranded] = r.advice.Patience
 	}
@@ -168,7 +179,7 @@ func (g *Group) reviewLead() {
 		// The report must rest on a survey that was made after the harm began, and must still be true.
 		p := g.peer(verdict.Best.Node)
 		if p.reportedSince(max(verdict.Since+fastestPoll/2, g.now-2*fastestPoll-2*p.roundTrip)) != nil {
-			g.logger.Info("handing over the lead", "to", p.node, "because", verdict.Reason, "delay", t.Leader.Delay, "its_delay", verdict.Best.Delay)
+			g.logger.Info("handing over the lead", "to", p.node, "because", verdict.Reason.String(), "delay", t.Leader.Delay, "its_delay", verdict.Best.Delay)
 			g.handOver(p.node, r.judge.Moved(verdict))
 			return
 		}

@@ -60,6 +60,35 @@ func TestALeadGoesToASmallMachineOnlyWhileItMust(t *testing.T) {
 	c.await(10*time.Second, "the large machine to lead", func() bool { return c.ledBy(node(1)) })
 }
 
+func TestMachinesThatAreSlowInTurnKeepTheirLeader(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		c := calm(t, seed, 5)
+		for _, n := range c.sim.Nodes() {
+			var stall func()
+			stall = func() {
+				n.Pause()
+				c.sim.After(25*ms, n.Resume)
+				c.sim.After(100*ms+time.Duration(c.sim.Rand().Int64N(int64(200*ms))), stall)
+			}
+			stall()
+		}
+		c.sim.Run(3 * time.Second)
+		for range 5 {
+			leader := c.sim.Node(c.steadyLeader().self)
+			leader.SendDelay = 10 * ms
+			c.sim.Run(700 * ms)
+			leader.SendDelay = 0
+			c.sim.Run(3 * time.Second)
+		}
+		if c.moves() > 0 {
+			t.Errorf("%d moves", c.moves())
+		}
+		c.sim.Node(c.steadyLeader().self).SendDelay = 20 * ms
+		c.await(4*time.Second, "a leader that stays slow to go", func() bool { return c.moves() > 0 })
+	})
+}
+
 func TestTheLeadStaysInThePreferredZoneWhileThatIsUp(t *testing.T) {
 	t.Parallel()
 	c := warm(t, 1, 5, func(c *cluster) { c.started = func(g *Group) { g.SetPreferred(node(1), node(1), node(4)) } })

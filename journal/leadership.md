@@ -6,7 +6,7 @@ No input should wait more than about 400 ms for a dead leader, nor 500 ms for a 
 for ever, an idle node must use under 2% of a core, and one seed must give one run. etcd's Raft draws its election jitter
 from global randomness, wants a steady tick, and never replaces a leader that still sends heartbeats.
 
-The limits below are those of the first release. [slow-leaders](slow-leaders.md) and [fast-failover](fast-failover.md) say which have changed since, and why.
+The limits below are those of the first release. [slow-leaders](slow-leaders.md) and [fast-failover](fast-failover.md) say which have changed since, and why. [One rule](who-leads.md) has replaced those for slow and loaded leaders.
 
 ## No ticks
 

@@ -41,4 +41,5 @@ One reply in another run waited for the cut to heal, as both copies had sent it 
 
 ## What remains
 
+The workers' word is now one input of [the rule for who leads](who-leads.md).
 Workers and agents of the first release name nothing, so they move no lead. An agent could cause handovers by lying, so the second option has since been built [for agents](bugs/an-agent-could-move-a-lead.md), whose word no longer counts.

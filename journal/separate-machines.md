@@ -64,7 +64,7 @@ A weak machine looks fit as soon as it follows. So it got the lead back 2 s late
 - Every replica weighs the lane, so that a new leader uses couriers at once.
 - Accounts to a heavy lane are 1 ms apart, which took a worker from 3,150 packets a second to 1,800. The answer to another lane's crossings may wait 5 ms for company, which was not counted by itself.
 
-New leaders fell from 28 and 29 in 20 s to 8, 3 and 3 in 30 s.
+[A lead no longer returns at all](who-leads.md) for that reason. New leaders fell from 28 and 29 in 20 s to 8, 3 and 3 in 30 s.
 
 ## What limits it now
 

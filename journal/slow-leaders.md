@@ -6,7 +6,7 @@ A leader counted as slow above 50 ms ([leadership](leadership.md)). With 20 ms a
 paid those 20 ms eight times. The aim was a route p99 within 1.5 times calm from one second after any one journal node slows by 5 ms or more,
 and a stall of at most 150 ms when a leader dies. But a calm round trip is 2 ms with a p99 of 5, and every leader looks slow under load.
 
-This is the cheap step: it changes who leads, and not what a route waits for.
+This is the cheap step: it changes who leads, and not what a route waits for. Its measures remain, but [the leader now decides](who-leads.md).
 
 ## Decisions
 

@@ -101,4 +101,5 @@ A cell keeps its lane for life, so the control lane's leader evens out the load 
 |---|---|
 | A lane is a tenth of a full one ahead of the lightest | New jobs pass it over, by a journaled [input](../docs/specification.md#steering). |
 | A lane's workers have been much busier than others for 10 s | It is lent some of those, and its shards spread to them. |
-| A node has led over 10 MB/s for 10 s, and a follower could take a quarter of that | The journaled topology gives one lane's lead to that follower. |
+
+Leads are spread by [each lane's own leader](who-leads.md).

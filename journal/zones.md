@@ -72,7 +72,7 @@ So that node could never be handed a lead again, by `balance` either. Only the c
 ## Limits
 
 - A lane changes one voter at a time. While a replica moves within its zone, both vote for a moment, and losing that zone just then stops a lane of three or five until one of them returns.
-- If the preferred leader is down, the election takes any replica, even if another is in its zone.
+- If the preferred leader is down, the election takes any replica, even if another is in its zone. The winner [hands over](who-leads.md) to that one after 2.5 s.
 - Copies, feeds and couriers ignore the distance between zones.
 - Losing a zone that is larger than the third may leave the workers short of memory, as losing one of two does.
 

@@ -11,6 +11,8 @@ check out the commit beside one, and then `git apply` it.
 | [inlane.patch](inlane.patch) | Three copies with one feed and one report a beat, as a program of its own. It won, and the product follows it. Run it with `go run ./journal/experiments/inlane -dir DIR`. | `09fbddb7` | [one-feed](../one-feed.md) |
 | [placements.patch](placements.patch) | Workers beside replicas, callers in their service's lane, and a split job in few lanes, with counters of frames by type. Its package `try` lists the switches. | `811417a5` | [separate-machines](../separate-machines.md#what-lost) |
 | [punctual-rounds.patch](punctual-rounds.patch) | Kernel timers for short waits, and one account for each round of shards | `4a350484` | [one-feed](../one-feed.md#what-lost) |
+| [beat-by-load.patch](beat-by-load.patch) | A beat that jitter cannot lengthen past 1 ms | `2ce8d186` | [who-leads](../who-leads.md#the-beat-which-stays) |
+| [moving-leads.py](moving-leads.py) | No design, but a timer of routes while a lead moves or its holder dies | Either binary | [who-leads](../who-leads.md#measured) |
 | [route-probe.patch](route-probe.patch) | A probe that times each stage of a route, with a switch for each variant | `811417a5` | [where-routes-wait](../where-routes-wait.md) |
 | [decisions-last.patch](decisions-last.patch) | Routes pass the cells that have only decisions to take | `17b0f74a` | [where-routes-wait](../where-routes-wait.md#what-lost) |
 | [whole-heap-in-huge-pages.patch](whole-heap-in-huge-pages.patch) | Huge pages for the whole heap of a worker or a replay | The commit that added it | [prefetching](../prefetching.md) |

@@ -27,7 +27,7 @@ def run(binary: str, scale: str, variant: str, folder: pathlib.Path) -> None:
     flags = ["--node-faults", "--strike-lane", "1"] if "death" in variant else ["--zones", "5", "--outside-faults"]
     bench = subprocess.Popen(
         [binary, "bench", folder / "w.json", "--scale", scale, "--dir", cluster, "--json", *flags]
-        + "--journals 5 --replicas 5 --lanes 1 --duration 14".split(),
+        + ["--journals", "5", "--replicas", "5", "--lanes", "1", "--duration", "14"],
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,
     )
@@ -35,18 +35,35 @@ def run(binary: str, scale: str, variant: str, folder: pathlib.Path) -> None:
     if "small" in variant:
         cores = sorted(os.sched_getaffinity(0))
         for node, own in {1: cores[-4:], 2: cores[-8:-4], 3: cores[-9:-8], 4: cores[-10:-9], 5: cores[-11:-10]}.items():
-            pid = subprocess.check_output(["pgrep", "-P", str(bench.pid), "-f", f"node journal-{node} "], text=True).strip()
+            pid = subprocess.check_output(
+                ["pgrep", "-P", str(bench.pid), "-f", f"node journal-{node} "], text=True
+            ).strip()
             subprocess.run(["taskset", "-apc", ",".join(map(str, own)), pid], stdout=subprocess.DEVNULL, check=True)
     for zone in (3, 4, 5, 2) if "planned" in variant else ():
         time.sleep(2)
         env = os.environ | {"REPRISE_CONFIG": str(cluster / "client.json")}
-        subprocess.run(["timeout", "1", binary, "cluster", "prefer-zone", f"zone-{zone}"], env=env, capture_output=True)
+        subprocess.run(
+            ["timeout", "1", binary, "cluster", "prefer-zone", f"zone-{zone}"],
+            env=env,
+            capture_output=True,
+            check=False,
+        )
     report = json.loads(bench.communicate()[0].splitlines()[-1])
     lines = [json.loads(line) for log in cluster.rglob("journal-*.log") for line in log.open() if '"leading"' in line]
     leaders = [line["node"][-1] for line in sorted(lines, key=lambda line: line["term"]) if line["lane"] == 1]
     assert "error" not in report, report
     seconds = [round(ms or 0) for ms in report["route_p99_by_second_ms"]]
-    print(variant, "failed", report["checks_failed"], "longest", report["longest_stall_ms"], "led by", *leaders, "p99", *seconds)
+    print(
+        variant,
+        "failed",
+        report["checks_failed"],
+        "longest",
+        report["longest_stall_ms"],
+        "led by",
+        *leaders,
+        "p99",
+        *seconds,
+    )
 
 
 for variant in sys.argv[3:]:

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
@@ -49,7 +50,8 @@ type want struct {
 	// deniedRounds counts those in a row in which all denied having it, and unarchived says that the archive lacks it too.
 	deniedRounds int
 	unarchived   bool
-	gone         bool
+	// arrived says that it is whole, and waits to be saved.
+	arrived, gone bool
 }
 
 func (w *want) isOverdue(now time.Duration) bool { return w.committed && now > w.committedAt+inTransit }
@@ -75,6 +77,9 @@ type fetcher struct {
 	// queue has the wants in the order in which they came, and may have some that are gone.
 	queue     []*want
 	transfers []*transfer
+	// arrivals are the transfers that have ended since the last Flush, and unsaved their files.
+	arrivals []*transfer
+	unsaved  []disk.Content
 	// lastUntil says how long each silent peer is asked last.
 	lastUntil map[model.NodeID]time.Duration
 	// idle says that no want could be begun when they were last looked at.
@@ -241,7 +246,7 @@ func (f *fetcher) begin(w *want) {
 		return
 	}
 	now := f.env.Uptime()
-	if len(f.transfers) == packsAtOnce || w.gone || now < w.restUntil || slices.ContainsFunc(f.transfers, func(t *transfer) bool { return t.want == w }) {
+	if len(f.transfers) == packsAtOnce || w.gone || w.arrived || now < w.restUntil || slices.ContainsFunc(f.transfers, func(t *transfer) bool { return t.want == w }) {
 		return
 	}
 	if w.tried == 0 {
@@ -304,14 +309,40 @@ func (f *fetcher) got(from actor.Addr, m *meshpb.GotPiece) {
 	if t.missing > 0 {
 		return
 	}
-	if err := f.add(t.want, t.data); err != nil {
-		f.env.Log().Warn("cannot keep a pack of a checkpoint", "lane", f.files.Lane, "from", from.Node.String(), "error", err)
-		f.fail(t)
+	file, err := f.files.fileOf(t.pack, t.data)
+	if err != nil {
+		f.cannotKeep(t, err)
 		return
 	}
-	if !t.committed && !f.log.Writable() {
-		f.ration.Used += int64(t.pack.Size)
-	}
 	f.end(t)
-	f.forget(t.want)
+	t.arrived, t.data = true, nil
+	f.arrivals, f.unsaved = append(f.arrivals, t), append(f.unsaved, file)
+}
+
+// save gives all packs that have arrived one sync, during which the next are on their way. So a slow disk takes more at a time.
+func (f *fetcher) save() {
+	if len(f.arrivals) == 0 {
+		return
+	} else if f.log.Writable() {
+		f.ask()
+	}
+	err := f.files.save(f.unsaved...)
+	for _, t := range f.arrivals {
+		if t.arrived = false; err != nil {
+			f.cannotKeep(t, err)
+			continue
+		}
+		if f.added(t.want); !t.committed && !f.log.Writable() {
+			f.ration.Used += int64(t.pack.Size)
+		}
+		if !t.gone {
+			f.forget(t.want)
+		}
+	}
+	f.arrivals, f.unsaved = nil, nil
+}
+
+func (f *fetcher) cannotKeep(t *transfer, err error) {
+	f.env.Log().Warn("cannot keep a pack of a checkpoint", "lane", f.files.Lane, "from", t.source.Node.String(), "error", err)
+	f.fail(t)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 var asker, peer = model.NodeOf(model.Journal, 1), model.NodeOf(model.Journal, 2)
@@ -206,7 +205,6 @@ func fillSlowStore(t *testing.T, old int) (*Store, []*journalpb.CheckpointRef) {
 }
 
 func TestAStoreIsFilledThoughPacksComeFasterThanItsDiskTakesThem(t *testing.T) {
-	knownbug.Fails(t, "packs are still awaited")
 	if store, _ := fillSlowStore(t, 10); store.lack(false).Awaited > 0 {
 		t.Errorf("%d packs are still awaited", store.lack(false).Awaited)
 	}

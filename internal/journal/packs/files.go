@@ -42,14 +42,25 @@ func checksum(p *journalpb.Pack, block int, data []byte) uint64 {
 
 // Write verifies a pack and makes it durable.
 func (f Files) Write(p *journalpb.Pack, data []byte) error {
-	if err := Verify(p, data); err != nil {
+	file, err := f.fileOf(p, data)
+	if err != nil {
 		return err
+	}
+	return f.save(file)
+}
+
+func (f Files) save(files ...disk.Content) error { return disk.WriteFiles(f.FS, f.folder(), files...) }
+
+// fileOf verifies a pack.
+func (f Files) fileOf(p *journalpb.Pack, data []byte) (disk.Content, error) {
+	if err := Verify(p, data); err != nil {
+		return disk.Content{}, err
 	}
 	file := make([]byte, 0, len(data)+(len(data)/PieceBytes+1)*checksumBytes)
 	for block := range slices.Chunk(data, PieceBytes) {
 		file = binary.LittleEndian.AppendUint64(append(file, block...), checksum(p, len(file)/blockBytes, block))
 	}
-	return disk.WriteFile(f.FS, f.name(IDOf(p)), file)
+	return disk.Content{Name: f.name(IDOf(p)), Data: file}, nil
 }
 
 // Read returns a range of a pack.

@@ -26,7 +26,8 @@ type (
 )
 
 const (
-	// A store is filled once its replica has been current, and it has lacked nothing, for filledTicks.
+	// A store is filled once its replica has been current, and no pack overdue, for filledTicks. That is longer than
+	// inTransit, so it then has all that it lacked when it became current.
 	filledTicks = int(3 * time.Second / storeTickEvery)
 	// A filled store has inTransit to fetch a new checkpoint's packs, which a majority held at its commit.
 	inTransit = 2 * time.Second
@@ -34,14 +35,17 @@ const (
 	mostUnsupplied = 64
 )
 
-func (s *Store) lack(archived bool) (lack Lack) {
+func (s *Store) lack(archived bool) Lack { return s.lackOf(archived, s.fullTicks < filledTicks) }
+
+// lackOf counts the packs that are overdue, and if asked, those in transit too.
+func (s *Store) lackOf(archived, all bool) (lack Lack) {
 	alone := len(s.peers()) == 0
 	for _, w := range slices.Backward(s.fetcher.queue) {
 		inArchive := archived && !w.unarchived
 		if w.gone || !w.committed || (alone || w.deniedRounds >= hopelessAfter) && !inArchive {
 			continue
 		}
-		if s.fullTicks < filledTicks || w.isOverdue(s.env.Uptime()) {
+		if all || w.isOverdue(s.env.Uptime()) {
 			lack.Awaited++
 		}
 		if inArchive && (alone || w.rest > 0) && len(lack.Unsupplied) < mostUnsupplied {
@@ -55,7 +59,7 @@ func (s *Store) noteFilling() {
 	if s.fullTicks >= filledTicks {
 		return
 	}
-	if s.fullTicks++; !s.roles.Current || s.lack(false).Awaited > 0 {
+	if s.fullTicks++; !s.roles.Current || s.lackOf(false, false).Awaited > 0 {
 		s.fullTicks = 0
 	}
 }

@@ -183,7 +183,10 @@ func (s *Store) Receive(from actor.Addr, msg any) {
 }
 
 // Flush implements actor.Actor.
-func (s *Store) Flush() { s.fetcher.ask() }
+func (s *Store) Flush() {
+	s.fetcher.save()
+	s.fetcher.ask()
+}
 
 func (s *Store) leads() bool { return s.roles.Leader == s.env.Self().Node }
 
@@ -274,10 +277,14 @@ func (s *Store) add(w *want, data []byte) error {
 	if err := s.files.Write(w.pack, data); err != nil {
 		return err
 	}
+	s.added(w)
+	return nil
+}
+
+func (s *Store) added(w *want) {
 	s.note(IDOf(w.pack), w.lasting)
 	s.answerHold(&s.shards[w.pack.Shard])
 	s.unswept = true
-	return nil
 }
 
 func (s *Store) serve(to actor.Addr, m *meshpb.GetPiece) {

@@ -5,26 +5,64 @@ import (
 	"io"
 	"io/fs"
 	"path"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // WriteFile replaces a file durably. After a crash the file is whole, old or new.
 // A crash may leave NAME.tmp behind, which the next call overwrites.
 func WriteFile(fsys FS, name string, data []byte) error {
-	temporary := name + ".tmp"
-	f, err := fsys.Create(temporary)
+	return WriteFiles(fsys, path.Dir(name), Content{name, data})
+}
+
+// Content is a whole file.
+type Content struct {
+	Name string
+	Data []byte
+}
+
+// WriteFiles is WriteFile for several of one folder, and waits for the disk no more often than for one.
+func WriteFiles(fsys FS, folder string, contents ...Content) (err error) {
+	var files []File
+	for i := 0; i < len(contents) && err == nil; i++ {
+		var f File
+		if f, err = fsys.Create(contents[i].Name + ".tmp"); err == nil {
+			files = append(files, f)
+			_, err = f.WriteAt(contents[i].Data, 0)
+		}
+	}
+	if err == nil {
+		err = syncTogether(files)
+	}
+	for _, f := range files {
+		err = errors.Join(err, f.Close())
+	}
+	for _, c := range contents[:len(files)] {
+		if err == nil {
+			err = fsys.Rename(c.Name+".tmp", c.Name)
+		}
+		if err != nil {
+			err = errors.Join(err, fsys.Remove(c.Name+".tmp"))
+		}
+	}
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
-		err = f.Sync()
+	return fsys.SyncDir(folder)
+}
+
+// syncTogether asks side by side, so that the file system commits them in one go.
+func syncTogether(files []File) error {
+	if len(files) == 1 {
+		return files[0].Sync()
+	} else if first, inMemory := files[0].(*memFile); inMemory {
+		return first.disk.sync(files...) // A simulator has one thread.
 	}
-	if err = errors.Join(err, f.Close()); err == nil {
-		err = fsys.Rename(temporary, name)
+	var syncing errgroup.Group
+	for _, f := range files {
+		syncing.Go(f.Sync)
 	}
-	if err != nil {
-		return errors.Join(err, fsys.Remove(temporary))
-	}
-	return fsys.SyncDir(path.Dir(name))
+	return syncing.Wait()
 }
 
 // ReadFile returns a file's contents. The error for a missing file matches fs.ErrNotExist.

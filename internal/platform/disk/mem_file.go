@@ -131,9 +131,19 @@ func (f *memFile) Truncate(size int64) error {
 	return nil
 }
 
-func (f *memFile) Sync() error {
-	end := f.disk.begin(0, true)
-	defer f.disk.mu.Unlock()
+func (f *memFile) Sync() error { return f.disk.sync(f) }
+
+// sync takes as long for several of the disk's files as for one.
+func (m *Mem) sync(files ...File) (err error) {
+	end := m.begin(0, true)
+	defer m.mu.Unlock()
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = files[i].(*memFile).syncBy(end)
+	}
+	return err
+}
+
+func (f *memFile) syncBy(end time.Duration) error {
 	if err := f.check("sync", 0); err != nil {
 		return err
 	}

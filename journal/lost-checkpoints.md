@@ -14,7 +14,7 @@ Only the last was built. A machine that reads its own lanes reports failures as 
 Readers of one job already stepped back, with two holes. They did so only once every replica had denied a pack, so one node that was down blocked them; a majority is now enough.
 And each step back was a failed attempt, of which a reader allowed 15 s.
 
-The damage had piled up because a node that restarts read no old packs, and its first scrub came after ten minutes. It now reads them at once, newest first, at 64 MiB/s.
+The damage had piled up because a node that restarts read no old packs, and its first scrub came after ten minutes. It now reads them at once, newest first, in [the node's slack](background-work.md).
 With that, the same seed repairs about 800 packs and loses no checkpoint. So the fall-back has tests of its own, which delete them.
 
 Simulator seed 770299 lost one without any damage. An upload asked once who the lane's replicas were, two of them moved, and only those that had left got the packs.

@@ -9,6 +9,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // player runs cells of one lane on inputs with carried bytes, so it needs no other lane.
@@ -24,6 +25,7 @@ type player struct {
 	// saved is set by saveAt. threads may be nil.
 	saved   func(state []byte)
 	threads *Threads
+	pace    slack.Pace
 	// epoch is that of the latest marker.
 	epoch  model.Epoch
 	blocks []block
@@ -136,7 +138,7 @@ func (p *player) wakeBefore(ctx context.Context, timers *alarm, marker *model.In
 
 func (p *player) endEpoch(ctx context.Context) error {
 	p.set.End()
-	if err := p.threads.runDry(ctx, p.set); err != nil {
+	if err := p.threads.runDry(ctx, p.set, &p.pace); err != nil {
 		return err
 	}
 	slices.SortFunc(p.blocks, func(a, b block) int { return model.CompareDigests(a.digest, b.digest) })

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // Threads bounds how many cells of some replays compute at once. They take turns, about a millisecond at a time.
@@ -17,13 +18,16 @@ type Threads struct {
 // NewThreads returns a bound of that many.
 func NewThreads(count int) *Threads { return &Threads{count, semaphore.NewWeighted(int64(count))} }
 
-// runDry runs cells until none can go on. A nil *Threads sets no bound.
-func (t *Threads) runDry(ctx context.Context, set *shard.Set) error {
+// runDry runs cells until none can go on, in the node's slack. A nil *Threads sets no bound.
+func (t *Threads) runDry(ctx context.Context, set *shard.Set, pace *slack.Pace) error {
 	if t == nil {
 		return runDry(ctx, set)
 	}
 	// No turn is long, so the check can notice the context's end.
-	take, check := func() { _ = t.free.Acquire(context.WithoutCancel(ctx), 1) }, checkFor(ctx)
+	take, check := func() {
+		pace.Rest(ctx)
+		_ = t.free.Acquire(context.WithoutCancel(ctx), 1)
+	}, checkFor(ctx)
 	take()
 	defer t.free.Release(1)
 	return set.RunAll(func(allocating int64) error {

@@ -13,4 +13,7 @@ On a simulated disk that takes five packs a second, with ten new ones a second, 
 
 **Cost.** Meanwhile uploads have one place at that store. That slows checkpoints if they need it for a majority.
 
-**Limit.** A node is healthy only once it has the new packs too. No order shortens that on a disk that takes packs no faster than they come, and `reprise cluster` is then right to list them. The two runs were not repeated at that load.
+**It still never caught up,** for two reasons. Each pack had two syncs of its own, so that disk took five a second. Now all that have arrived share those two, while the next four are on their way.
+And a store was filled only after 3 s in which it lacked nothing, not even a pack in transit. Now only an overdue one counts. The first alone left one pack awaited in `TestAStoreIsFilledThoughPacksComeFasterThanItsDiskTakesThem`.
+
+**Limit.** The simulated disk syncs four files at once in the time of one, as a file system's journal does. That was not timed on a real slow disk, and the two runs were not repeated at that load.

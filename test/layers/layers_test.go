@@ -17,7 +17,7 @@ var mayImport = map[string][]string{
 	"core":     {},
 	"platform": {"core"},
 	"history":  {"core", "platform", "journal", "replay"},
-	"replay":   {"core", "platform/contain", "platform/pki", "history", "script/record", "cli/format", "cli/operator"},
+	"replay":   {"core", "platform/contain", "platform/pki", "platform/slack", "history", "script/record", "cli/format", "cli/operator"},
 	"journal":  {"core", "platform"},
 	"exec":     {"core", "platform", "history", "journal"},
 	"device":   {"core", "platform", "journal/producer", "journal/replies"},

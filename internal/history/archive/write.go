@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 const (
@@ -121,7 +122,9 @@ func layOut(ctx context.Context, object io.Writer, receipt *historypb.Receipt, i
 		w.stripe = &stripe{streams: map[uint64]*stream{}}
 	}
 	var stripped []byte
+	var pace slack.Pace
 	err = lane.EachEntry(ctx, segment.Start.Index+1, segment.End.Index+1, func(index uint64, entry []byte) error {
+		pace.Rest(ctx)
 		if err := books.Apply(index, entry); err != nil {
 			return err
 		}

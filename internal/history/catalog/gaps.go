@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // Where the archive is damaged, the catalog goes on from the grid's next checkpoint, and takes the jobs and faults that it
@@ -24,9 +25,11 @@ var gapKey = runs.Key{Table: gapTable}
 
 // deriveAround is rederive.Grid, but passes over what is damaged.
 func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, visit func(model.Seal, *grid.Outcome) error) error {
+	var pace slack.Pace
 	for passed := model.Time(0); ; {
 		damage := rederive.Grid(ctx, c.src, from, through, func(seal model.Seal, outcome *grid.Outcome) error {
 			from = seal.Epoch + 1
+			pace.Rest(ctx)
 			return visit(seal, outcome)
 		})
 		expired := c.passesExpired && errors.Is(damage, history.ErrExpired)

@@ -21,6 +21,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 const (
@@ -146,9 +147,13 @@ func (l *Lane) Run(ctx context.Context) {
 		l.rebuildFrom, l.interrupt, l.caughtUpAt = none, interrupt, time.Time{}
 		l.mu.Unlock()
 		err := l.resume(attempt, keep)
+		var backlog slack.Pace
 		for caughtUp := false; err == nil; {
 			if caughtUp, err = l.advance(attempt); caughtUp {
 				l.rest(attempt)
+				backlog = slack.Pace{}
+			} else {
+				backlog.Rest(attempt)
 			}
 		}
 		if attempt.Err() == nil && l.fail(err) {

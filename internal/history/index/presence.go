@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 const (
@@ -67,7 +68,8 @@ func (l *Lane) keepMapping(ctx context.Context) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	defer l.presence.use(nil, nil)
-	for looked := false; ctx.Err() == nil; {
+	var pace slack.Pace
+	for looked := false; ctx.Err() == nil; pace.Rest(ctx) {
 		if behind := l.Closed() > table.Mark()[0]+farBehind; !behind || l.Copies == nil {
 			looked = false
 		} else if !looked {

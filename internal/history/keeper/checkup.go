@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -9,13 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-)
-
-const (
-	// checkupBytesPerSecond, for all lanes together, leaves the disk to a node that is catching up.
-	checkupBytesPerSecond = 64 << 20
-	// checkupFileBytes is what opening a file counts as.
-	checkupFileBytes = 16 << 10
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // checkUp reads the packs of a lane's lasting checkpoints once, newest first, and has those mended that are damaged
@@ -42,12 +37,10 @@ func (l lanePacks) readAll(ctx context.Context, lane *index.Lane) error {
 	if err != nil {
 		return err
 	}
+	var pace slack.Pace
 	for pack, err := range lane.LocalPacks(ctx) {
-		if err == nil {
-			err = l.checkupRate.WaitN(ctx, int(pack.Size)+checkupFileBytes)
-		}
-		if err != nil {
-			return err
+		if pace.Rest(ctx); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		}
 		if _, err := l.files().Read(packs.Whole(pack)); err != nil {
 			l.config.Mesh.Post(actor.Addr{Node: l.config.Self, Port: actor.PacksPort(l.lane)}, packs.Repair{Pack: pack})

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -80,13 +79,12 @@ type Config struct {
 type Keeper struct {
 	config Config
 	// end is set for an archive that is read by itself: nothing is said to be verified beyond it.
-	end         model.Epoch
-	dir         disk.FS
-	closeDir    func() error
-	source      *cluster.Source
-	caches      caches
-	fetched     *fetchedPacks
-	checkupRate *rate.Limiter
+	end      model.Epoch
+	dir      disk.FS
+	closeDir func() error
+	source   *cluster.Source
+	caches   caches
+	fetched  *fetchedPacks
 	// archive is nil if the cluster has none.
 	archive      *archive.Archive
 	carriers     *rederive.Carriers
@@ -153,7 +151,6 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 		config: config, end: model.Epoch(at.GetEpoch()), dir: dir, closeDir: closeDir, archive: kept, stop: stop, done: make(chan struct{}), missed: make(chan struct{}, 1),
 		caches:   caches{mesh: config.Mesh, silent: map[actor.Addr]time.Time{}},
 		replicas: map[model.LaneID]*replica{}, fetched: newFetchedPacks(),
-		checkupRate: rate.NewLimiter(checkupBytesPerSecond, checkupBytesPerSecond/8),
 	}
 	k.source = cluster.OnNode(config.Self, config.Journal, k, config.Client)
 	k.carriers, k.past = rederive.NewCarriers(k.source), horizon.NewPast(kept)

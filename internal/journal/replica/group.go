@@ -254,6 +254,9 @@ func (g *Group) Flush() {
 	if g.checkFence(); g.role == raft.StateLeader {
 		g.checkLeadership()
 	}
+	if g.role == raft.StateLeader {
+		g.checkValve()
+	}
 	if g.role != raft.StateLeader {
 		g.checkInvitation()
 		g.checkElection()

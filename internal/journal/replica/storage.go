@@ -38,6 +38,8 @@ type storage struct {
 	readAheads [][]wal.Entry // read ahead for followers that are behind the log's cache
 	generation uint64        // changes whenever readAheads may have gone stale
 	fetching   bool
+
+	valve valve
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -81,6 +83,9 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if s.probing {
 		maxBytes = probeBytes
 	}
+	if maxBytes = s.valve.allows(lo, maxBytes); maxBytes <= 0 {
+		return nil, nil
+	}
 	entries := s.log.Cached(s.lane, lo, hi, maxBytes)
 	for i := 0; entries == nil && i < len(s.readAheads); i++ {
 		entries = wal.Clip(s.readAheads[i], lo, hi, maxBytes)
@@ -89,6 +94,7 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		s.fetching = true
 		s.fetch(fetch{lo: lo, hi: hi, maxBytes: readAheadBytes, generation: s.generation})
 	}
+	s.valve.passed(entries)
 	return convert(entries, raftEntry), nil
 }
 
@@ -97,7 +103,7 @@ func (s *storage) fetch(f fetch) {
 }
 
 func (s *storage) forget() {
-	s.readAheads = nil
+	s.readAheads, s.valve = nil, valve{}
 	s.generation++
 }
 
@@ -115,9 +121,8 @@ func (g *Group) fetched(f fetched) {
 		return
 	}
 	s.readAheads = append(s.readAheads, f.entries)
-	// Raft sends more when a follower answers, so stand in for those that wait for this read-ahead.
 	for _, waiting := range g.trimReadAheads() {
-		g.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(waiting)})
+		g.nudge(waiting)
 	}
 }
 

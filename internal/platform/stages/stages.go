@@ -1,5 +1,5 @@
 // Package stages keeps, for the whole process, a histogram of the time that each stage of a route takes.
-// Nothing in a node reads them to decide anything, so they change no result, and no seed of the simulator.
+// A node reads them only to pace goroutines of background work, so they change no result, and no seed of the simulator.
 package stages
 
 import (

@@ -192,6 +192,7 @@ from, and *early trials* are the measurements behind it.
 | [large-state](large-state.md) | Dividing one machine's memory, pacing the saving of large cells, and huge pages |
 | [short-jobs](short-jobs.md) | Packed vouches, sessions in pages, and a shorter beat |
 | [cost-of-a-job](cost-of-a-job.md) | Where a job's 3 ms go, and why that was not halved |
+| [background-work](background-work.md) | One rule by which catching up, indexes, archiving and replays give way |
 | [catching-up](catching-up.md) | An early checkpoint for a shard that lacks its third copy |
 | [hundreds-on-one-machine](hundreds-on-one-machine.md) | Why workers beyond a lane's copies are spares |
 | [separate-machines](separate-machines.md) | The route on real links, at ten times the load and on 400 nodes |

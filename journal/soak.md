@@ -47,13 +47,13 @@ Nodes were profiled during the first two. [Their memory](bugs/a-new-replica-pass
 
 - **2,762 ms** held one session's replies from one lane, from the moment at which the topology changed. The actor that relays replies also synced the topology's file, on the thread that read a link. It no longer does.
 - **2,938 ms** lay in a stretch of slow commits that began before the zone was killed. The shared disk is the likely cause, but was not measured.
-- **3,626 ms** held all sessions while a returned zone's three replicas caught up. Nothing paces them yet.
+- **3,626 ms** held all sessions while a returned zone's three replicas caught up. They have since been [paced](background-work.md), which no soak has had.
 - **3,545 ms** held one session's reply, though its message was acknowledged at once, while new replicas caught up. It is not traced, and neither is the 1,081 ms.
 
 ## What failed
 
 **The stall of 2,177 ms** came 76 s after its zone was killed; the kill itself cost 0.1 s. The zone had returned, and three new replicas each read 28 minutes of history at once. That took both cores, and the control lane changed its leader six times in 7 s.
-On four cores, the same fault cost 86 ms. Nothing paces a new replica, so nodes that share too few cores can still meet this.
+On four cores, the same fault cost 86 ms. Nothing paced a new replica then.
 
 **A lost lane.** The audit's foreign agent knows only the founders. A producer asked for the topology after a stall of 1 s, but a request ends after 1 s, so one that had only requests never asked. It now asks when a request finds no majority.
 Real agents and gateways also ask by themselves. Our first cure, to retry, had changed nothing.

@@ -48,3 +48,54 @@ None of the rejected ones was built, but for the first.
 | One window, and strict priority | It needs a start's cost in bookings, which is a guess again, and a flood of bookings would starve starts. |
 | Refuse once the oldest has waited long | A burst is all taken before the first has waited. |
 | A table of recent request ids in each gateway | A claim to be new may be five minutes old: 1.5 million ids in every node at the target's rate. |
+
+## What went wrong on the way
+
+**The first window admitted in clumps.** Against a modelled grid it made only 57% of what was possible, at each of three costs: the whole window went into one epoch, and the grid idled until the next one's seal.
+An epoch now takes a third of the window at most, and the same test passes at 90%.
+
+**A longer goal buys little.** With 60 ms of queueing for starts, and 90 for the others, the overload below made 8,260 starts a second in place of 7,210, and its routes' p99 was 769 ms in place of 323. On five shared cores it made 2,680 in place of 1,810. The shorter one stays.
+
+**`--hog-messages` measures the generator.** The hog shares its process with the simulated devices, and its thousands of HTTP/2 streams starve them. Routes waited 3 to 4 s before and after the change, with most cores idle.
+To measure a cluster, run the hog from a second `reprise bench --cluster`.
+
+## Numbers
+
+One run each, on 32 virtual cores with five replicas, before the clients had a budget of repeats. They are the figures that `bench` prints before its checks, which did not run. The host took about three cores during the overloads.
+
+| Run | Result | Target |
+|---|---|---|
+| `start-storm --scale 1.25 --duration 15 --surge-starts 4`, while 20,060 a second fall due | 7,210 starts and 7,940 ends a second, in 10.6 GB. Before the change, the run had not ended 48 s after its start. | The best rate is not known. Memory is that of the next row. |
+| `start-storm --scale 1.25 --duration 10` | Routes' p99 60 ms, submissions' 83, in 11.1 GB. None refused. | 50 is missed; 100 is met. |
+| `term-start --node-faults --duration 15` | Routes' p99 19 ms, and 42 in the worst second. None refused. | Met |
+| `rush-hour --node-faults --duration 25` | Routes' p99 323 to 347 ms, submissions' 3.3 s. None dropped. | Missed |
+| `start-storm --scale 0.5`, beside a hog in another process that got 8,900 starts a second | Others' routes' p99 126 ms, and under 50 in 9 of 11 seconds. None of theirs refused. | Missed |
+| `corvane --duration 10` | Each second's p99 is 11 to 23 ms. | |
+
+The overload had not recovered 3 s after it ended. The generator then still had up to 32,768 submissions open, which keep the cluster full for about 15 s more.
+The gain of each part by itself was not measured.
+
+## What it replaced
+
+| | Before | After |
+|---|---|---|
+| Mechanisms | 9: a gateway's pace of starts, its pace of messages, its queue of control calls, the bit by which a burst yielded, a quota for an epoch, a bound on the grid's backlog, the exception for a lost grid, the pass for few crossings, and the pass of requests over crossings | 5: the window, turns, the pass for one with nothing waiting, joining, and the early refusal |
+| Constants that pace | 13, of which 8 rest on a guessed cost | 14, of which none is a time that work costs: four goals, four least windows, two sizes of a unit, the first window, an epoch's share, the time to retry and its limit. Four more say how long things are remembered or awaited. |
+| Lines in the files concerned, without tests | 1,295 | 1,905 |
+
+So there are fewer mechanisms, and more code. Joining, the queues' heap and the measure of the workers' lag are new work, which nothing did before. Four things that were meant to go have stayed:
+
+| Kept | Why |
+|---|---|
+| The note of a rush | 128 busy jobs fit in one window, and earn their fuel before any lag shows. |
+| The charges for jobs that are just starting | They bound bytes until workers report them. A window bounds time. |
+| [Rations](shedding-overload.md) | One cell's backlog delays no light cell, so the workers' lag leaves it out. |
+| A researcher's published rates | They are a quota, and the cheapest refusal of a flood of messages. |
+
+## Limits
+
+- Results cannot be refused or paced, so overload by devices is still shed only through later windows. Three times the capacity in messages was not measured again.
+- A hog's messages are taken until its cells' backlog is rationed, or fills a shard's 4 MiB. On five shared cores, bystanders then waited over a second.
+- When messages make the workers late, starts shrink to their least, whoever sent the messages. That is the likely cause of `rush-hour`'s long submissions; it was not traced.
+- A refusal still costs a gateway about 45 µs. On five cores shared with the generator, 10,000 of them a second left 1,150 starts, where 3,000 are possible.
+- A gateway that has just refused a researcher's messages turns the next away unread, repeats included. Limits on open requests can refuse a repeat too.

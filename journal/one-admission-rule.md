@@ -54,6 +54,9 @@ None of the rejected ones was built, but for the first.
 **The first window admitted in clumps.** Against a modelled grid it made only 57% of what was possible, at each of three costs: the whole window went into one epoch, and the grid idled until the next one's seal.
 An epoch now takes a third of the window at most, and the same test passes at 90%.
 
+**A repeat is not always the same request.** After a long stop, the grid drops a submission whose claim to be new is too old, and its sender tries again with a fresh claim. That attempt was answered as a repeat of the dropped one, so the simulator's client waited for ever.
+A gateway would have found no job, and told its client to retry. The minute of the claim is now part of a submission's name.
+
 **A longer goal buys little.** With 60 ms of queueing for starts, and 90 for the others, the overload below made 8,260 starts a second in place of 7,210, and its routes' p99 was 769 ms in place of 323. On five shared cores it made 2,680 in place of 1,810. The shorter one stays.
 
 **`--hog-messages` measures the generator.** The hog shares its process with the simulated devices, and its thousands of HTTP/2 streams starve them. Routes waited 3 to 4 s before and after the change, with most cores idle.

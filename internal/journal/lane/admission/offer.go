@@ -49,6 +49,9 @@ type offerName struct {
 type requestName struct {
 	owner, what string
 	sum         uint64
+	// These tell apart two attempts at a submission of which the grid may drop only one.
+	bare     bool
+	newSince time.Duration
 }
 
 // ordered reports whether its sender's later offers must wait behind it. A gateway's belong to different clients, so they need not.
@@ -96,13 +99,18 @@ func (o *offer) readControls() {
 		s := o.submissions[0]
 		o.class, o.turn, o.bytes = starts, lineName{owner: s.Owner}, 2*o.bytes
 		if s.RequestId != "" {
-			// One that brings its program follows one that only named it, and is no repeat.
-			o.request = requestName{s.Owner, s.RequestId, model.Checksum(s.ProgramHash) + uint64(len(s.Program.GetSource())+len(s.Program.GetBytecode()))}
+			o.request = nameOf(s)
 		}
 	}
 	if count > 1 {
 		o.request = requestName{}
 	}
+}
+
+// nameOf keeps an attempt from joining one that the grid drops: one that lacks its program, or whose claim to be new is much older.
+// Claims within a minute of each other are as good, since a gateway renews its claim minutes before the grid would drop it.
+func nameOf(s *journalpb.Submit) requestName {
+	return requestName{s.Owner, s.RequestId, model.Checksum(s.ProgramHash), s.Program == nil, time.Duration(s.NewSince).Truncate(time.Minute)}
 }
 
 // nameMessages is left until they have to wait. The lane's streams know the repeats of those that are admitted.

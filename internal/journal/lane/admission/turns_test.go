@@ -232,6 +232,17 @@ func TestARepeatJoinsItsRequestThroughAnyGateway(t *testing.T) {
 	}
 }
 
+func TestAnAttemptJoinsNoneThatTheGridMayDrop(t *testing.T) {
+	r := newRig(model.ControlLane, 0)
+	for _, s := range []*journalpb.Submit{{NewSince: 1}, {NewSince: 2}, {NewSince: int64(time.Hour)}, {NewSince: int64(time.Hour), Program: new(journalpb.Program)}} {
+		s.Owner, s.RequestId = "ada", "once"
+		r.control(1, &journalpb.Control{Kind: &journalpb.Control_Submit{Submit: s}})
+	}
+	if saved := r.collect(); saved != 3 {
+		t.Errorf("%d attempts were saved, want all but the second", saved)
+	}
+}
+
 func TestABurstOfCrossingsKeepsItsOrderAndLetsAnotherLanesPass(t *testing.T) {
 	r := newRig(model.ControlLane, 15*time.Microsecond)
 	var burst []uint64

@@ -56,10 +56,22 @@ Times before are ten times those of a tenth of the list. The changes were not ti
 | Added to a round of `backend.run`, in ms | 9.8 to 11.0 | 5.0, once | 5.3 to 7.8 | 4.8 to 7.3 | |
 | Added to a round of a Sampler, in ms | 8.6 to 13.4 | 7.9, once | 8.0 to 11.0 | 7.3 to 11.8 | |
 
-The aims were 1.5 times Aer's time, and 5 ms a round. Random and wide circuits miss the first, and loops the second. Two changes came after that table:
+Two changes came after that table:
 
 - Definitions were at first cached with the registers, by the order of their gates, so nearly every random circuit missed. Cached apart, one takes 0.16 ms to export.
 - A primitive exports its template in each round. The quick writer now takes its slots, and a Sampler's round makes 3,400 calls of functions in place of 7,400.
+
+Then, with a plain client and an idle host, three runs in turn:
+
+| Seconds | Without those two | With them | Aer |
+|---|---|---|---|
+| 10,000 of 4 qubits | | 8.2 to 8.6 | 10.6 to 12.0 |
+| 3,000 random ones | 5.4 to 6.0 | 2.6 to 2.7 | 2.8 to 2.9 |
+| 200 of 14 qubits | | 3.2 to 3.8 | 1.5 to 1.9 |
+| Added to a round of `backend.run`, in ms | 4.6 to 4.8 | 4.6 to 5.1 | |
+| Added to a round of a Sampler, in ms | 7.6 to 8.2 | 6.2 to 6.7 | |
+
+The aims were 1.5 times Aer's time, and 5 ms a round. Wide circuits miss the first; the simulator's one core is the likely cause, but was not profiled. A Sampler's loop misses the second, and still builds its template in each round.
 
 ## Limits
 

@@ -75,22 +75,32 @@ type status struct {
 	settings []byte
 }
 
-func newDriver(ctx context.Context, provider string, devices []Device, log *slog.Logger) (*driver, error) {
+func checkDevices(devices []Device) error {
 	if len(devices) == 0 {
-		return nil, errors.New("an agent needs at least one device")
+		return errors.New("an agent needs at least one device")
 	}
-	d, named := &driver{}, map[string]bool{}
-	var descriptions []*reprisev1.Device
+	named := map[string]bool{}
 	for _, dev := range devices {
 		switch {
 		case !deviceName.MatchString(dev.Name) || named[dev.Name]:
-			return nil, fmt.Errorf("device %q needs a name of its own, of up to 64 letters, digits, dots, dashes and underscores", dev.Name)
+			return fmt.Errorf("device %q needs a name of its own, of up to 64 letters, digits, dots, dashes and underscores", dev.Name)
 		case dev.Domain != reprisev1.Domain_DOMAIN_QUANTUM && dev.Domain != reprisev1.Domain_DOMAIN_ANALOG:
-			return nil, fmt.Errorf("device %s must be quantum or analog", dev.Name)
+			return fmt.Errorf("device %s must be quantum or analog", dev.Name)
 		case dev.Size < 1 || dev.Size > 1<<30 || dev.Run == nil || dev.Together > 1 && dev.RunTogether == nil:
-			return nil, fmt.Errorf("device %s needs a size of at least 1, and a function that runs commands", dev.Name)
+			return fmt.Errorf("device %s needs a size of at least 1, and a function that runs commands", dev.Name)
 		}
 		named[dev.Name] = true
+	}
+	return nil
+}
+
+func newDriver(ctx context.Context, provider string, devices []Device, log *slog.Logger) (*driver, error) {
+	if err := checkDevices(devices); err != nil {
+		return nil, err
+	}
+	d := &driver{}
+	var descriptions []*reprisev1.Device
+	for _, dev := range devices {
 		d.devices = append(d.devices, &device{Device: dev, log: log.With("device", dev.Name), checking: make(chan struct{}, 1), calls: make(chan struct{}, maxChecks)})
 		descriptions = append(descriptions, &reprisev1.Device{Name: provider + "/" + dev.Name, Provider: provider, Domain: dev.Domain, Size: uint32(dev.Size)})
 	}

@@ -6,10 +6,12 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -18,12 +20,21 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 )
 
+// DefaultStopsWithin is as long as Run may take to return.
+const DefaultStopsWithin = stopPatience
+
 // Config says which agent to be.
 type Config struct {
 	// Cluster is the path of the cluster's reprise.toml, which names the folder of credentials.
 	Cluster string
 	// Node is the agent's name, such as agent-3. Its certificate names the provider.
 	Node string
+	// Standby leaves the devices to any other process that serves as this agent, and takes over when that dies or hands over.
+	// Until then neither Run nor Check is called. Without it, such a process is asked to hand over.
+	Standby bool
+	// StopsWithin is how long the equipment may go on after Run's context ends, or this process dies. A successor waits for that, but never
+	// past the window's end. If a command cannot be stopped, give the length of the longest. 0 stands for DefaultStopsWithin.
+	StopsWithin time.Duration
 	// Release names the provider's build in `reprise cluster`.
 	Release string
 	// Log defaults to JSON lines on standard error.
@@ -40,7 +51,7 @@ type Device struct {
 	// Run carries out one command, and returns its outcome as a value for encoding/json, in which floats stay floats.
 	// An error or a panic fails only that command.
 	// The context ends with the window: stop then, since the device's next command waits for Run to return.
-	// If that takes over five seconds, the device is down until it does. The context also ends after five seconds without
+	// If that takes over five seconds, the device is down until it does. The context also ends after eleven seconds without
 	// news from the cluster. An outcome that Run still returns then is delivered.
 	Run func(context.Context, *Command) (any, error)
 	// Check, if set, is called about once a second, even during Run, and after Run fails. An error, or no answer
@@ -66,12 +77,17 @@ type Status struct {
 	Settings any
 }
 
-// Serve runs the agent until the context ends, or until it fails or another process takes its place.
-// When the context ends, running commands have three seconds to finish.
+// Serve runs the agent until the context ends, or until it fails. If it is drained, or another process takes its place, it becomes a standby.
+// When the context ends, running commands have three seconds to finish, and the windows are handed over.
 func Serve(ctx context.Context, c Config, devices ...Device) error {
 	id, err := model.ParseNode(c.Node)
 	if err != nil || id.Role() != model.Agent {
 		return fmt.Errorf("%q is not an agent's name, such as agent-3; `reprise cluster add-agent` gives one", c.Node)
+	}
+	if c.StopsWithin < 0 {
+		return fmt.Errorf("the time within which the equipment stops cannot be %v", c.StopsWithin)
+	} else if err := checkDevices(devices); err != nil {
+		return err
 	}
 	cluster, err := config.Load(c.Cluster)
 	if err != nil {
@@ -81,7 +97,7 @@ func Serve(ctx context.Context, c Config, devices ...Device) error {
 		c.Log = node.NewLog(os.Stderr, id)
 	}
 	return node.Run(ctx, node.Options{
-		Cluster: cluster, ID: id, Release: c.Release, Log: c.Log,
+		Cluster: cluster, ID: id, Release: c.Release, Log: c.Log, Standby: c.Standby, StopsWithin: cmp.Or(c.StopsWithin, DefaultStopsWithin),
 		Driver: func(provider string) (agent.Driver, error) { return newDriver(ctx, provider, devices, c.Log) },
 	})
 }

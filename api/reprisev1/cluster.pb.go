@@ -23,6 +23,72 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Holding_State int32
+
+const (
+	Holding_STATE_UNSPECIFIED Holding_State = 0
+	// It holds them, but cannot drain or have a standby. An agent of the last release stays so.
+	Holding_STATE_OUTDATED Holding_State = 1
+	Holding_STATE_HOLDING  Holding_State = 2
+	// It starts no command, and will hand over once those that run have finished.
+	Holding_STATE_DRAINING Holding_State = 3
+	// Its windows wait for a successor.
+	Holding_STATE_HANDED_OVER Holding_State = 4
+	// It is not heard, and may still be using them.
+	Holding_STATE_QUIET Holding_State = 5
+	// It has not been heard for so long that it must have let go of them.
+	Holding_STATE_SILENT Holding_State = 6
+)
+
+// Enum value maps for Holding_State.
+var (
+	Holding_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_OUTDATED",
+		2: "STATE_HOLDING",
+		3: "STATE_DRAINING",
+		4: "STATE_HANDED_OVER",
+		5: "STATE_QUIET",
+		6: "STATE_SILENT",
+	}
+	Holding_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_OUTDATED":    1,
+		"STATE_HOLDING":     2,
+		"STATE_DRAINING":    3,
+		"STATE_HANDED_OVER": 4,
+		"STATE_QUIET":       5,
+		"STATE_SILENT":      6,
+	}
+)
+
+func (x Holding_State) Enum() *Holding_State {
+	p := new(Holding_State)
+	*p = x
+	return p
+}
+
+func (x Holding_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Holding_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (Holding_State) Type() protoreflect.EnumType {
+	return &file_reprise_v1_cluster_proto_enumTypes[0]
+}
+
+func (x Holding_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Holding_State.Descriptor instead.
+func (Holding_State) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // What one node says of itself.
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -91,7 +157,13 @@ type NodeStatus struct {
 	// Of a journal node: its disk holds the keys that clients trust only in a form that takes another member to open.
 	KeysSealed bool `protobuf:"varint,72,opt,name=keys_sealed,json=keysSealed,proto3" json:"keys_sealed,omitempty"`
 	// Of a journal node: the public half of the key with which it signs evidence.
-	ClusterKey    []byte `protobuf:"bytes,73,opt,name=cluster_key,json=clusterKey,proto3" json:"cluster_key,omitempty"`
+	ClusterKey []byte `protobuf:"bytes,73,opt,name=cluster_key,json=clusterKey,proto3" json:"cluster_key,omitempty"`
+	// Of an agent: the name of its machine.
+	Machine string `protobuf:"bytes,200,opt,name=machine,proto3" json:"machine,omitempty"`
+	// Of an agent, once an upgrade is finalized, and if the control lane has a leader.
+	Holding *Holding `protobuf:"bytes,201,opt,name=holding,proto3" json:"holding,omitempty"`
+	// Of a journal node: what an operator should know, and `reprise cluster wait` does not wait for.
+	Warnings      []string `protobuf:"bytes,202,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +471,160 @@ func (x *NodeStatus) GetClusterKey() []byte {
 	return nil
 }
 
+func (x *NodeStatus) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetHolding() *Holding {
+	if x != nil {
+		return x.Holding
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+// Which of an agent's processes has its devices.
+type Holding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Holding_State          `protobuf:"varint,1,opt,name=state,proto3,enum=reprise.v1.Holding_State" json:"state,omitempty"`
+	// Tells this holder from every other.
+	Incarnation uint64     `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Standbys    []*Standby `protobuf:"bytes,3,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	// A successor took over in the last seconds, so the former holder may have yet to show among the standbys.
+	Fresh         bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Holding) GetState() Holding_State {
+	if x != nil {
+		return x.State
+	}
+	return Holding_STATE_UNSPECIFIED
+}
+
+func (x *Holding) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Holding) GetStandbys() []*Standby {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+func (x *Holding) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
+// A process that waits to take over an agent's devices.
+type Standby struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Machine string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// It was the holder, and has been drained so that it may be stopped.
+	Drained       bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_reprise_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Standby) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *Standby) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Standby) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
 // One replica of a lane, as its own node sees it.
 type LocalReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -429,7 +655,7 @@ type LocalReplica struct {
 
 func (x *LocalReplica) Reset() {
 	*x = LocalReplica{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[1]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +667,7 @@ func (x *LocalReplica) String() string {
 func (*LocalReplica) ProtoMessage() {}
 
 func (x *LocalReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[1]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +680,7 @@ func (x *LocalReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalReplica.ProtoReflect.Descriptor instead.
 func (*LocalReplica) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocalReplica) GetLane() uint32 {
@@ -571,7 +797,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[2]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +809,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[2]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +822,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeTopologyRequest) GetChange() isChangeTopologyRequest_Change {
@@ -877,7 +1103,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1115,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[3]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1128,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FinalizeUpgrade) GetIgnoreDown() bool {
@@ -929,7 +1155,7 @@ type LeaseStop struct {
 
 func (x *LeaseStop) Reset() {
 	*x = LeaseStop{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1167,7 @@ func (x *LeaseStop) String() string {
 func (*LeaseStop) ProtoMessage() {}
 
 func (x *LeaseStop) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[4]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1180,7 @@ func (x *LeaseStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStop.ProtoReflect.Descriptor instead.
 func (*LeaseStop) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseStop) GetNode() string {
@@ -998,7 +1224,7 @@ type ClaimNames struct {
 
 func (x *ClaimNames) Reset() {
 	*x = ClaimNames{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1236,7 @@ func (x *ClaimNames) String() string {
 func (*ClaimNames) ProtoMessage() {}
 
 func (x *ClaimNames) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[5]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1249,7 @@ func (x *ClaimNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimNames.ProtoReflect.Descriptor instead.
 func (*ClaimNames) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClaimNames) GetFirst() string {
@@ -1060,7 +1286,7 @@ type NodeNames struct {
 
 func (x *NodeNames) Reset() {
 	*x = NodeNames{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1298,7 @@ func (x *NodeNames) String() string {
 func (*NodeNames) ProtoMessage() {}
 
 func (x *NodeNames) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[6]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1311,7 @@ func (x *NodeNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeNames.ProtoReflect.Descriptor instead.
 func (*NodeNames) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeNames) GetLast() []string {
@@ -1112,7 +1338,7 @@ type ProviderAgent struct {
 
 func (x *ProviderAgent) Reset() {
 	*x = ProviderAgent{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1350,7 @@ func (x *ProviderAgent) String() string {
 func (*ProviderAgent) ProtoMessage() {}
 
 func (x *ProviderAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[7]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1363,7 @@ func (x *ProviderAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderAgent.ProtoReflect.Descriptor instead.
 func (*ProviderAgent) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProviderAgent) GetNode() string {
@@ -1165,7 +1391,7 @@ type RevokeCertificates struct {
 
 func (x *RevokeCertificates) Reset() {
 	*x = RevokeCertificates{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1403,7 @@ func (x *RevokeCertificates) String() string {
 func (*RevokeCertificates) ProtoMessage() {}
 
 func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[8]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1416,7 @@ func (x *RevokeCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificates.ProtoReflect.Descriptor instead.
 func (*RevokeCertificates) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeCertificates) GetNode() string {
@@ -1218,7 +1444,7 @@ type RenewKeys struct {
 
 func (x *RenewKeys) Reset() {
 	*x = RenewKeys{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1456,7 @@ func (x *RenewKeys) String() string {
 func (*RenewKeys) ProtoMessage() {}
 
 func (x *RenewKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[9]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1469,7 @@ func (x *RenewKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewKeys.ProtoReflect.Descriptor instead.
 func (*RenewKeys) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewKeys) GetNextKeys() map[string][]byte {
@@ -1264,7 +1490,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1502,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[10]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1515,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetReplicas) GetLane() uint32 {
@@ -1318,7 +1544,7 @@ type AddJournal struct {
 
 func (x *AddJournal) Reset() {
 	*x = AddJournal{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1556,7 @@ func (x *AddJournal) String() string {
 func (*AddJournal) ProtoMessage() {}
 
 func (x *AddJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[11]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1569,7 @@ func (x *AddJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddJournal.ProtoReflect.Descriptor instead.
 func (*AddJournal) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddJournal) GetNode() string {
@@ -1385,7 +1611,7 @@ type SetZone struct {
 
 func (x *SetZone) Reset() {
 	*x = SetZone{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1623,7 @@ func (x *SetZone) String() string {
 func (*SetZone) ProtoMessage() {}
 
 func (x *SetZone) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[12]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1636,7 @@ func (x *SetZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZone.ProtoReflect.Descriptor instead.
 func (*SetZone) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetZone) GetZone() string {
@@ -1444,7 +1670,7 @@ type Tolerance struct {
 
 func (x *Tolerance) Reset() {
 	*x = Tolerance{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1682,7 @@ func (x *Tolerance) String() string {
 func (*Tolerance) ProtoMessage() {}
 
 func (x *Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[13]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1695,7 @@ func (x *Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
 func (*Tolerance) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tolerance) GetJournals() int32 {
@@ -1519,7 +1745,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1757,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[14]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1770,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ZoneStatus) GetZone() string {
@@ -1580,7 +1806,7 @@ type ProblemGroup struct {
 
 func (x *ProblemGroup) Reset() {
 	*x = ProblemGroup{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1818,7 @@ func (x *ProblemGroup) String() string {
 func (*ProblemGroup) ProtoMessage() {}
 
 func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[15]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1831,7 @@ func (x *ProblemGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProblemGroup.ProtoReflect.Descriptor instead.
 func (*ProblemGroup) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProblemGroup) GetCause() string {
@@ -1622,19 +1848,21 @@ func (x *ProblemGroup) GetEffects() []string {
 	return nil
 }
 
-// Moves a worker's shards, or a journal node's replicas, to other nodes.
+// Moves a worker's shards, or a journal node's replicas, to other nodes. An agent hands over its windows.
 type DrainNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The journal node to take the replicas, where it can. Otherwise the idlest takes each.
-	Successor     string `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor string `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Of an agent: the holder to drain, as in its Holding. With 0, it is enough that one of its processes is drained.
+	Incarnation   uint64 `protobuf:"fixed64,200,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainNode) Reset() {
 	*x = DrainNode{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1874,7 @@ func (x *DrainNode) String() string {
 func (*DrainNode) ProtoMessage() {}
 
 func (x *DrainNode) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[16]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1887,7 @@ func (x *DrainNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNode.ProtoReflect.Descriptor instead.
 func (*DrainNode) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainNode) GetNode() string {
@@ -1676,6 +1904,13 @@ func (x *DrainNode) GetSuccessor() string {
 	return ""
 }
 
+func (x *DrainNode) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type BalanceReplicas struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1684,7 +1919,7 @@ type BalanceReplicas struct {
 
 func (x *BalanceReplicas) Reset() {
 	*x = BalanceReplicas{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1931,7 @@ func (x *BalanceReplicas) String() string {
 func (*BalanceReplicas) ProtoMessage() {}
 
 func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[17]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1944,7 @@ func (x *BalanceReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceReplicas.ProtoReflect.Descriptor instead.
 func (*BalanceReplicas) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type ChangeTopologyResponse struct {
@@ -1724,7 +1959,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1971,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[18]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1984,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeTopologyResponse) GetTopologyVersion() uint64 {
@@ -1776,7 +2011,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2023,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[19]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2036,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeclareLostRequest) GetNodes() []string {
@@ -1821,7 +2056,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_reprise_v1_cluster_proto_msgTypes[20]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2068,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_cluster_proto_msgTypes[20]
+	mi := &file_reprise_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2081,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeclareLostResponse) GetPending() string {
@@ -1861,7 +2096,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd6\v\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1910,10 +2145,30 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\vkeys_sealed\x18H \x01(\bR\n" +
 	"keysSealed\x12\x1f\n" +
 	"\vcluster_key\x18I \x01(\fR\n" +
-	"clusterKey\x1aA\n" +
+	"clusterKey\x12\x19\n" +
+	"\amachine\x18\xc8\x01 \x01(\tR\amachine\x12.\n" +
+	"\aholding\x18\xc9\x01 \x01(\v2\x13.reprise.v1.HoldingR\aholding\x12\x1b\n" +
+	"\bwarnings\x18\xca\x01 \x03(\tR\bwarnings\x1aA\n" +
 	"\x13FilesAssumedMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfa\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb9\x02\n" +
+	"\aHolding\x12/\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x19.reprise.v1.Holding.StateR\x05state\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
+	"\bstandbys\x18\x03 \x03(\v2\x13.reprise.v1.StandbyR\bstandbys\x12\x14\n" +
+	"\x05fresh\x18\x04 \x01(\bR\x05fresh\"\x93\x01\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eSTATE_OUTDATED\x10\x01\x12\x11\n" +
+	"\rSTATE_HOLDING\x10\x02\x12\x12\n" +
+	"\x0eSTATE_DRAINING\x10\x03\x12\x15\n" +
+	"\x11STATE_HANDED_OVER\x10\x04\x12\x0f\n" +
+	"\vSTATE_QUIET\x10\x05\x12\x10\n" +
+	"\fSTATE_SILENT\x10\x06\"W\n" +
+	"\aStandby\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\"\xfa\x02\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2008,10 +2263,11 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x0fcopies_of_lanes\x18\x03 \x03(\rR\rcopiesOfLanes\">\n" +
 	"\fProblemGroup\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x18\n" +
-	"\aeffects\x18\x02 \x03(\tR\aeffects\"=\n" +
+	"\aeffects\x18\x02 \x03(\tR\aeffects\"`\n" +
 	"\tDrainNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
-	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\"\x11\n" +
+	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12!\n" +
+	"\vincarnation\x18\xc8\x01 \x01(\x06R\vincarnation\"\x11\n" +
 	"\x0fBalanceReplicas\"]\n" +
 	"\x16ChangeTopologyResponse\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x18\n" +
@@ -2033,62 +2289,69 @@ func file_reprise_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_cluster_proto_rawDescData
 }
 
-var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_reprise_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_reprise_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_reprise_v1_cluster_proto_goTypes = []any{
-	(*NodeStatus)(nil),             // 0: reprise.v1.NodeStatus
-	(*LocalReplica)(nil),           // 1: reprise.v1.LocalReplica
-	(*ChangeTopologyRequest)(nil),  // 2: reprise.v1.ChangeTopologyRequest
-	(*FinalizeUpgrade)(nil),        // 3: reprise.v1.FinalizeUpgrade
-	(*LeaseStop)(nil),              // 4: reprise.v1.LeaseStop
-	(*ClaimNames)(nil),             // 5: reprise.v1.ClaimNames
-	(*NodeNames)(nil),              // 6: reprise.v1.NodeNames
-	(*ProviderAgent)(nil),          // 7: reprise.v1.ProviderAgent
-	(*RevokeCertificates)(nil),     // 8: reprise.v1.RevokeCertificates
-	(*RenewKeys)(nil),              // 9: reprise.v1.RenewKeys
-	(*SetReplicas)(nil),            // 10: reprise.v1.SetReplicas
-	(*AddJournal)(nil),             // 11: reprise.v1.AddJournal
-	(*SetZone)(nil),                // 12: reprise.v1.SetZone
-	(*Tolerance)(nil),              // 13: reprise.v1.Tolerance
-	(*ZoneStatus)(nil),             // 14: reprise.v1.ZoneStatus
-	(*ProblemGroup)(nil),           // 15: reprise.v1.ProblemGroup
-	(*DrainNode)(nil),              // 16: reprise.v1.DrainNode
-	(*BalanceReplicas)(nil),        // 17: reprise.v1.BalanceReplicas
-	(*ChangeTopologyResponse)(nil), // 18: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostRequest)(nil),     // 19: reprise.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),    // 20: reprise.v1.DeclareLostResponse
-	nil,                            // 21: reprise.v1.NodeStatus.FilesAssumedMsEntry
-	nil,                            // 22: reprise.v1.RenewKeys.NextKeysEntry
-	(*timestamppb.Timestamp)(nil),  // 23: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 24: google.protobuf.Duration
+	(Holding_State)(0),             // 0: reprise.v1.Holding.State
+	(*NodeStatus)(nil),             // 1: reprise.v1.NodeStatus
+	(*Holding)(nil),                // 2: reprise.v1.Holding
+	(*Standby)(nil),                // 3: reprise.v1.Standby
+	(*LocalReplica)(nil),           // 4: reprise.v1.LocalReplica
+	(*ChangeTopologyRequest)(nil),  // 5: reprise.v1.ChangeTopologyRequest
+	(*FinalizeUpgrade)(nil),        // 6: reprise.v1.FinalizeUpgrade
+	(*LeaseStop)(nil),              // 7: reprise.v1.LeaseStop
+	(*ClaimNames)(nil),             // 8: reprise.v1.ClaimNames
+	(*NodeNames)(nil),              // 9: reprise.v1.NodeNames
+	(*ProviderAgent)(nil),          // 10: reprise.v1.ProviderAgent
+	(*RevokeCertificates)(nil),     // 11: reprise.v1.RevokeCertificates
+	(*RenewKeys)(nil),              // 12: reprise.v1.RenewKeys
+	(*SetReplicas)(nil),            // 13: reprise.v1.SetReplicas
+	(*AddJournal)(nil),             // 14: reprise.v1.AddJournal
+	(*SetZone)(nil),                // 15: reprise.v1.SetZone
+	(*Tolerance)(nil),              // 16: reprise.v1.Tolerance
+	(*ZoneStatus)(nil),             // 17: reprise.v1.ZoneStatus
+	(*ProblemGroup)(nil),           // 18: reprise.v1.ProblemGroup
+	(*DrainNode)(nil),              // 19: reprise.v1.DrainNode
+	(*BalanceReplicas)(nil),        // 20: reprise.v1.BalanceReplicas
+	(*ChangeTopologyResponse)(nil), // 21: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostRequest)(nil),     // 22: reprise.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),    // 23: reprise.v1.DeclareLostResponse
+	nil,                            // 24: reprise.v1.NodeStatus.FilesAssumedMsEntry
+	nil,                            // 25: reprise.v1.RenewKeys.NextKeysEntry
+	(*timestamppb.Timestamp)(nil),  // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 27: google.protobuf.Duration
 }
 var file_reprise_v1_cluster_proto_depIdxs = []int32{
-	23, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
-	1,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
-	23, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
-	23, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
-	21, // 4: reprise.v1.NodeStatus.files_assumed_ms:type_name -> reprise.v1.NodeStatus.FilesAssumedMsEntry
-	10, // 5: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
-	11, // 6: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
-	16, // 7: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
-	17, // 8: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
-	8,  // 9: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
-	23, // 10: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
-	5,  // 11: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
-	24, // 12: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
-	4,  // 13: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
-	12, // 14: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
-	9,  // 15: reprise.v1.ChangeTopologyRequest.renew_keys:type_name -> reprise.v1.RenewKeys
-	3,  // 16: reprise.v1.ChangeTopologyRequest.finalize:type_name -> reprise.v1.FinalizeUpgrade
-	24, // 17: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
-	7,  // 18: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
-	23, // 19: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
-	22, // 20: reprise.v1.RenewKeys.next_keys:type_name -> reprise.v1.RenewKeys.NextKeysEntry
-	14, // 21: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 0: reprise.v1.NodeStatus.started_at:type_name -> google.protobuf.Timestamp
+	4,  // 1: reprise.v1.NodeStatus.replicas:type_name -> reprise.v1.LocalReplica
+	26, // 2: reprise.v1.NodeStatus.credentials_expire_at:type_name -> google.protobuf.Timestamp
+	26, // 3: reprise.v1.NodeStatus.certificate_ends_at:type_name -> google.protobuf.Timestamp
+	24, // 4: reprise.v1.NodeStatus.files_assumed_ms:type_name -> reprise.v1.NodeStatus.FilesAssumedMsEntry
+	2,  // 5: reprise.v1.NodeStatus.holding:type_name -> reprise.v1.Holding
+	0,  // 6: reprise.v1.Holding.state:type_name -> reprise.v1.Holding.State
+	3,  // 7: reprise.v1.Holding.standbys:type_name -> reprise.v1.Standby
+	13, // 8: reprise.v1.ChangeTopologyRequest.replicas:type_name -> reprise.v1.SetReplicas
+	14, // 9: reprise.v1.ChangeTopologyRequest.add_journal:type_name -> reprise.v1.AddJournal
+	19, // 10: reprise.v1.ChangeTopologyRequest.drain:type_name -> reprise.v1.DrainNode
+	20, // 11: reprise.v1.ChangeTopologyRequest.balance:type_name -> reprise.v1.BalanceReplicas
+	11, // 12: reprise.v1.ChangeTopologyRequest.revoke:type_name -> reprise.v1.RevokeCertificates
+	26, // 13: reprise.v1.ChangeTopologyRequest.true_time:type_name -> google.protobuf.Timestamp
+	8,  // 14: reprise.v1.ChangeTopologyRequest.claim:type_name -> reprise.v1.ClaimNames
+	27, // 15: reprise.v1.ChangeTopologyRequest.pause_repair:type_name -> google.protobuf.Duration
+	7,  // 16: reprise.v1.ChangeTopologyRequest.lease_stop:type_name -> reprise.v1.LeaseStop
+	15, // 17: reprise.v1.ChangeTopologyRequest.zone:type_name -> reprise.v1.SetZone
+	12, // 18: reprise.v1.ChangeTopologyRequest.renew_keys:type_name -> reprise.v1.RenewKeys
+	6,  // 19: reprise.v1.ChangeTopologyRequest.finalize:type_name -> reprise.v1.FinalizeUpgrade
+	27, // 20: reprise.v1.LeaseStop.lasts:type_name -> google.protobuf.Duration
+	10, // 21: reprise.v1.NodeNames.agents:type_name -> reprise.v1.ProviderAgent
+	26, // 22: reprise.v1.RevokeCertificates.ending_before:type_name -> google.protobuf.Timestamp
+	25, // 23: reprise.v1.RenewKeys.next_keys:type_name -> reprise.v1.RenewKeys.NextKeysEntry
+	17, // 24: reprise.v1.Tolerance.zones:type_name -> reprise.v1.ZoneStatus
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_cluster_proto_init() }
@@ -2096,7 +2359,7 @@ func file_reprise_v1_cluster_proto_init() {
 	if File_reprise_v1_cluster_proto != nil {
 		return
 	}
-	file_reprise_v1_cluster_proto_msgTypes[2].OneofWrappers = []any{
+	file_reprise_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{
 		(*ChangeTopologyRequest_Lanes)(nil),
 		(*ChangeTopologyRequest_Replicas)(nil),
 		(*ChangeTopologyRequest_AddJournal)(nil),
@@ -2119,13 +2382,14 @@ func file_reprise_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_cluster_proto_rawDesc), len(file_reprise_v1_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   23,
+			NumEnums:      1,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_reprise_v1_cluster_proto_goTypes,
 		DependencyIndexes: file_reprise_v1_cluster_proto_depIdxs,
+		EnumInfos:         file_reprise_v1_cluster_proto_enumTypes,
 		MessageInfos:      file_reprise_v1_cluster_proto_msgTypes,
 	}.Build()
 	File_reprise_v1_cluster_proto = out.File

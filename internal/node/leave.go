@@ -16,7 +16,7 @@ const commandPatience = 3 * time.Second
 // ErrDevicesLost, as the cause of an agent's context, stops it as a crash would, since it cannot tell what became of its commands.
 var ErrDevicesLost = errors.New("the device's process has ended")
 
-// leave lets an agent whose context has ended journal what it has run.
+// leave lets an agent whose context has ended hand over its windows.
 func (o *Options) leave(ctx context.Context, mesh *live.Node) {
 	if ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrDevicesLost) {
 		return

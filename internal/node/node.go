@@ -5,17 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
-	"github.com/reprise-grid/reprise/internal/device/simulated"
 	"github.com/reprise-grid/reprise/internal/exec/worker"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
@@ -60,6 +57,9 @@ type Options struct {
 	Metrics string
 	// Driver, if set, makes an agent's devices, in place of the simulated ones in the configuration.
 	Driver func(provider string) (agent.Driver, error)
+	// Standby has an agent leave its devices to any other process that has them. StopsWithin is as in an agent.Start.
+	Standby     bool
+	StopsWithin time.Duration
 	// Runner is what a runner offers. A zero field takes its default.
 	Runner runner.Settings
 	// Release names the build.
@@ -188,64 +188,4 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 		})
 	})
 	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members, Probe: probeWorker(mesh, fs)}, fs)
-}
-
-// StartAgent puts a driver's devices into a cluster, with no data folder and no metrics. The caller closes the node.
-func StartAgent(o Options, credentials *pki.Credentials, driver agent.Driver) (*live.Node, error) {
-	members := access.NewMembers(o.Cluster.Topology())
-	mesh, err := o.startAgent(credentials, members, driver, nil)
-	if err == nil {
-		monitor.Start(monitor.Config{Mesh: mesh, Members: members, Seeds: o.seeds(), Release: o.Release, ClockID: o.clockID()})
-	}
-	return mesh, err
-}
-
-func (o *Options) startAgent(credentials *pki.Credentials, members *access.Members, driver agent.Driver, trace agent.Trace) (*live.Node, error) {
-	mesh, err := live.Start(o.meshConfig(credentials, members))
-	if err != nil {
-		return nil, err
-	}
-	if waker, wakes := driver.(agent.Waker); wakes {
-		waker.WakeWith(func() { mesh.Post(actor.Addr{Node: mesh.ID(), Port: actor.PortMain}, agent.Wake{}) })
-	}
-	mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.NewTraced(env, members.Topology(), driver, trace) })
-	return mesh, nil
-}
-
-func (o *Options) newDriver(provider string) (agent.Driver, error) {
-	if o.Driver != nil {
-		return o.Driver(provider)
-	}
-	at := slices.IndexFunc(o.Cluster.Agents, func(a config.Agent) bool { return config.ID(a.Name) == o.ID })
-	if at < 0 {
-		return nil, fmt.Errorf("%s has no [[agent]] named %s; a provider's own devices are served with the Go or Python kit", o.Cluster.Path(), o.ID)
-	}
-	devices := o.Cluster.Agents[at]
-	return simulated.New(simulated.Config{
-		Provider: provider, Quantum: devices.Quantum, Analog: devices.Analog, Qubits: devices.Qubits, Settings: devices.Settings,
-	})
-}
-
-func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
-	driver, err := o.newDriver(credentials.Provider)
-	if err != nil {
-		return err
-	}
-	if closer, ok := driver.(interface{ Close() }); ok {
-		defer closer.Close()
-	}
-	var trace agent.Trace
-	if opened, err := o.ownTrace(); err == nil {
-		trace = opened
-		defer opened.closeAfter(ctx)
-	} else {
-		o.Log.Info("if this agent crashes, even commands that it has not begun get outcome_unknown", "cause", err)
-	}
-	mesh, err := o.startAgent(credentials, members, driver, trace)
-	if err != nil {
-		return err
-	}
-	defer mesh.Close()
-	defer o.leave(ctx, mesh)
-	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members}, fs)
 }

@@ -29,7 +29,7 @@ func MeshPolicy(from pki.Identity, to actor.Port, msg proto.Message) error {
 		return nil
 	}
 	switch m := msg.(type) {
-	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.GetTime, *meshpb.ClockSample,
+	case *meshpb.WhoLeads, *meshpb.GetTopology, *meshpb.WatchSchedule, *meshpb.StandBy, *meshpb.GetTime, *meshpb.ClockSample,
 		*meshpb.DeviceControlled, *meshpb.Listen, *meshpb.RepliesTaken, *reprisev1.NodeStatus:
 		return nil
 	case *meshpb.Offer:
@@ -55,7 +55,7 @@ func checkAgentInput(from pki.Identity, in *model.Input) error {
 		return err
 	}
 	switch kind := control.Kind.(type) {
-	case *journalpb.Control_DevicesDown, *journalpb.Control_DevicesUp, *journalpb.Control_Heard:
+	case *journalpb.Control_DevicesDown, *journalpb.Control_DevicesUp, *journalpb.Control_Heard, *journalpb.Control_Handover:
 		// The grid takes these only for devices that the agent's start announced.
 		return nil
 	case *journalpb.Control_AgentStart:

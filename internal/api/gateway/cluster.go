@@ -90,6 +90,7 @@ func (g *Gateway) survey(ctx context.Context, withNodes bool) (*reprisev1.GetClu
 	status.Problems = append(status.Problems, sealed.GetProblems()...)
 	if withNodes {
 		addNodes(status, topology, nodes)
+		g.addHoldings(ctx, status, topology)
 		status.CutOff = status.CutOff || !mostAreUp(lanes[model.ControlLane].WantedReplicas, nodes) // a leader that has yet to step down
 		status.Problems = append(status.Problems, reshape.UnwantedProblems(topology)...)
 		if _, now := g.uplink.Jobs.Seal(); !status.CutOff && now > 0 {

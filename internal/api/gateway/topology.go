@@ -55,6 +55,9 @@ func (g *Gateway) stepTopology(ctx context.Context, req *connect.Request[reprise
 	if current == nil {
 		return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", producer.ErrNoMajority)
 	}
+	if drain := reshape.AgentDrainOf(req.Msg); drain != nil {
+		return g.stepAgent(ctx, current, drain, status)
+	}
 	wanted, pending, err := g.planChange(current, status, req.Msg)
 	var expected *journalpb.Topology
 	if err == nil && wanted != nil {

@@ -12,6 +12,8 @@ import (
 	"github.com/reprise-grid/reprise/provider"
 )
 
+const standbyHelp = "take over the agent's devices only once no other process has them"
+
 func newAgentCommand() *cobra.Command {
 	agent := provider.Config{Release: version()}
 	command := &cobra.Command{
@@ -29,5 +31,7 @@ func newAgentCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&agent.Cluster, "cluster", config.FileName, "the cluster's configuration file")
+	command.Flags().BoolVar(&agent.Standby, "standby", false, standbyHelp)
+	command.Flags().DurationVar(&agent.StopsWithin, "stops-within", provider.DefaultStopsWithin, "how long the equipment may go on after a command is cancelled, or this agent dies")
 	return command
 }

@@ -294,7 +294,7 @@ func newMemberCommands() []*cobra.Command {
 		}
 		return fmt.Sprintf("Added %s. Data lanes: %d.", id, lanes), f.live.Change(ctx, balanceRequest)
 	})
-	drain := patient(&cobra.Command{Use: "drain NODE", Short: "Move a worker's shards, or a journal node's replicas, to others", Args: cobra.ExactArgs(1)},
+	drain := patient(&cobra.Command{Use: "drain NODE", Short: "Move a worker's shards, a journal node's replicas or an agent's windows to others", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {
 			id, err := knownNode(ctx, cluster, args[0])
 			if err != nil {

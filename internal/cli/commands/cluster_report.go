@@ -213,11 +213,16 @@ func nodeTable(status *reprisev1.GetClusterResponse) *table {
 			runs = fmt.Sprintf("%d scripts", node.Scripts)
 		} else if node.Copies > 0 {
 			runs = fmt.Sprintf("%d copies", node.Copies)
+		} else if node.Holding != nil {
+			runs = describeHolder(node)
 		}
 		if node.DiskFreeBytes > 0 {
 			free = fmt.Sprintf("%.1f GiB", float64(node.DiskFreeBytes)/(1<<30))
 		}
 		rows.add(node.Node, state, node.Zone, node.Release, nonZero(node.Semantics), runs, free, node.StartedAt)
+		for _, standby := range node.Holding.GetStandbys() {
+			rows.add(node.Node, describeStandby(standby), "", standby.Release, "", "standby on "+standby.Machine, "", "")
+		}
 	}
 	return rows
 }

@@ -24,7 +24,8 @@ func newMayStopCommand() *cobra.Command {
 		Short: "Wait for a lease to stop a node or a zone without a stall",
 		Long: "Wait until each of its lanes would keep a majority that is current and holds its checkpoints, none of them is moving,\n" +
 			"and each of its shards would keep two copies that have finished a new epoch. The node or zone then has a lease, which\n" +
-			"ends once it has restarted and caught up. Meanwhile it is not replaced, and no node that stands in for it gets a lease.",
+			"ends once it has restarted and caught up. Meanwhile it is not replaced, and no node that stands in for it gets a lease.\n" +
+			"An agent is drained, unless one of its processes is already.",
 		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2\n  reprise cluster may-stop --zone rack-2 --for 4h",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -45,7 +46,11 @@ func newMayStopCommand() *cobra.Command {
 		if *release {
 			done, lease.Lasts = " has no lease to stop.", durationpb.New(0)
 		}
-		return cmp.Or(lease.Node, "Zone "+lease.Zone) + done, cluster.LeaseStop(ctx, lease)
+		err := cluster.LeaseStop(ctx, lease)
+		if err == nil && !*release {
+			done += stopNote(ctx, cluster, lease.Node)
+		}
+		return cmp.Or(lease.Node, "Zone "+lease.Zone) + done, err
 	})
 }
 
@@ -74,8 +79,7 @@ func newRestartCommand() *cobra.Command {
 		Use:   "restart [NODE]...",
 		Short: "Restart this machine's nodes one at a time",
 		Long: "Restart nodes of a cluster from `reprise up`, each once the cluster can spare it, with this executable, as in an upgrade.\n" +
-			"Without names, that is every node but the agents. Restarting an agent revokes its windows that are\n" +
-			"open or start within a second.",
+			"Without names, that is every node but the agents. An agent is drained first, and keeps its windows.",
 		Example: "  reprise cluster restart worker-2",
 	}
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {

@@ -24,7 +24,7 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "node NAME",
 		Short:   "Run one node: journal-N, worker-N, agent-N or runner-N",
-		Example: "  reprise node journal-1 --cluster /etc/reprise/reprise.toml --listen 0.0.0.0\n  reprise node worker-17 --data /var/lib/reprise",
+		Example: "  reprise node journal-1 --cluster /etc/reprise/reprise.toml --listen 0.0.0.0\n  reprise node worker-17 --data /var/lib/reprise\n  reprise node agent-1 --standby",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			if options.ID, err = model.ParseNode(args[0]); err != nil {
@@ -32,6 +32,9 @@ func newNodeCommand() *cobra.Command {
 			}
 			if options.Zone != "" && options.ID.Role() == model.Journal {
 				return fmt.Errorf("--zone: a journal node's zone must be known while it is down, so set it with `reprise cluster zone %s %s`", options.Zone, options.ID)
+			}
+			if options.Standby && options.ID.Role() != model.Agent {
+				return fmt.Errorf("--standby: only an agent has one, and other nodes stand in for %s by themselves", options.ID)
 			}
 			if options.Cluster, err = config.Load(path); err != nil {
 				return err
@@ -76,6 +79,7 @@ func newNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&path, "cluster", config.FileName, "the cluster's configuration file")
 	flags.StringVar(&options.ListenHost, "listen", "", "the host that a journal node listens on (default: that of its address)")
+	flags.BoolVar(&options.Standby, "standby", false, standbyHelp)
 	flags.StringToStringVar(&dial, "dial", nil, "reach a journal node through a proxy, as `NAME=HOST:PORT`")
 	// Brings back a cluster whose majority of disks is gone. Off, as it may lose confirmed inputs: set it for one start, when those disks
 	// cannot return. Gain not measured (journal/recovery.md).

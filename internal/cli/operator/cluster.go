@@ -156,6 +156,13 @@ func (c Cluster) Drain(ctx context.Context, node, successor model.NodeID) error 
 	if successor != 0 {
 		drain.Successor = successor.String()
 	}
+	if node.Role() == model.Agent { // The request is repeated, and must not drain the standby too.
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		drain.Incarnation = reshape.HoldingOf(status, node).GetIncarnation()
+	}
 	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: drain}, AcceptLoss: c.AcceptsLoss})
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // DefaultLease leaves time to patch and reboot a machine.
-const DefaultLease = 30 * time.Minute
+const DefaultLease = reshape.DefaultLease
 
 // AwaitMayStop is LeaseStop for one node and the default time.
 func (c Cluster) AwaitMayStop(ctx context.Context, node model.NodeID, allowStall bool) error {

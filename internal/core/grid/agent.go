@@ -41,19 +41,37 @@ type Agent struct {
 	Provider string
 	// Up names its devices that are not down.
 	Up []string
+	// Kept names those that it has handed over, while their windows are unrevoked.
+	Kept  []string
+	State reprisev1.Holding_State
+	// Drain is nil unless it has been asked to hand over.
+	Drain *journalpb.AgentDrain
+	// InheritedAt is when it took over windows, or 0.
+	InheritedAt model.Time
 }
 
 // Agents lists every agent that has ever started, by node.
 func (g *Grid) Agents() []Agent {
 	var agents []Agent
 	for _, a := range g.agents.Values() {
-		known := Agent{Node: a.node, Incarnation: a.incarnation, Up: a.deviceNames(false)}
-		if !a.gone() {
-			known.Provider = a.provider
-		}
-		agents = append(agents, known)
+		agents = append(agents, g.Agent(a.node))
 	}
 	return agents
+}
+
+// Agent returns only the node for one that has never started.
+func (g *Grid) Agent(node model.NodeID) Agent {
+	a, started := g.agents.Get(node)
+	if !started {
+		return Agent{Node: node}
+	}
+	known := Agent{
+		Node: node, Incarnation: a.incarnation, Up: a.deviceNames(false), Kept: a.kept(), State: g.holding(a), Drain: a.drain, InheritedAt: a.inheritedAt,
+	}
+	if !a.gone() {
+		known.Provider = a.provider
+	}
+	return known
 }
 
 // Schedule returns every window that an agent is to honour. It is empty for an unknown agent.
@@ -116,11 +134,12 @@ func (a *agent) schedule(reservations []*reservation, leased bool) *journalpb.Sc
 	s := &journalpb.Schedule{
 		Agent: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Down: a.deviceNames(true),
 		Leased: leased, Confirm: uint64(a.awaitedEpoch()),
+		Agreed: a.terms != nil, QuietAt: int64(a.quietAt), Drain: a.drain, InheritedAt: int64(a.inheritedAt),
 	}
 	for _, r := range reservations {
 		if r.status == granted {
 			w := r.window()
-			w.Movable, s.Added = (r.movable || r.nimble) && leased, append(s.Added, w)
+			w.Movable, w.Handed, s.Added = (r.movable || r.nimble) && leased, a.progressIn(r), append(s.Added, w)
 		}
 	}
 	return s
@@ -167,7 +186,7 @@ func (g *Grid) fromAgent(in *input) reprisev1.Reason {
 	if !known || a.incarnation != in.source {
 		return reprisev1.Reason_REASON_AGENT_RESTART
 	}
-	a.appliedSeq = max(a.appliedSeq, in.seq)
+	a.appliedSeq, a.quietAt, a.quietEpoch = max(a.appliedSeq, in.seq), 0, 0
 	g.touchAgent(a)
 	switch kind := in.control.Kind.(type) {
 	case *journalpb.Control_DevicesDown:
@@ -180,6 +199,8 @@ func (g *Grid) fromAgent(in *input) reprisev1.Reason {
 		return reason
 	case *journalpb.Control_Heard:
 		return g.heard(in.ordinal, a, kind.Heard)
+	case *journalpb.Control_Handover:
+		return g.handOver(in.ordinal, a, kind.Handover)
 	default:
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
 	}
@@ -190,6 +211,8 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 	slices.SortFunc(start.Devices, func(a, b *reprisev1.Device) int { return strings.Compare(a.Name, b.Name) })
 	if reason := g.checkStart(node, start); reason != accepted {
 		return reason
+	} else if !g.grantsClaim(in.source, start) {
+		return reprisev1.Reason_REASON_NAME_TAKEN
 	}
 	a, known := g.agents.Get(node)
 	if !known {
@@ -197,15 +220,18 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		g.agents.Set(node, a)
 	}
 	succeeds := g.succeed(a, start.Provider)
+	if g.refundGap(a); start.Terms == nil {
+		a.forgetHandover()
+	}
 	if a.incarnation != in.source {
-		g.outwait(a)
+		g.outwait(a, a.lastWord(in.source, start) != nil)
 	}
 	if losses := g.unaccounted(in.ordinal, a, a.incarnation != in.source); in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start, losses)
 	}
 	if a.incarnation != in.source {
 		g.tellSilenced(a, a.lastWord(in.source, start))
-		g.renewTenure(a)
+		g.renewTenure(a, start.Terms)
 	}
 	a.incarnation, a.appliedSeq, a.provider = in.source, in.seq, start.Provider
 	if succeeds && g.Rules().LeasesWindows() {
@@ -272,7 +298,7 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart,
 		switch {
 		case !kept:
 			more = g.beginOutage(d, &outage{fault: in.ordinal, until: never, over: true})
-		case a.incarnation != in.source:
+		case a.incarnation != in.source && !d.handedOver():
 			more = d.appendStarting(nil, 0, g.mayHaveRun(d))
 			if len(more) > 0 && g.Rules().FollowsOutages() {
 				g.addOutage(d, &outage{fault: in.ordinal, over: true})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/bearer"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -67,6 +68,8 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "maintenance", "window " + kind.Maintenance.RequestId + " of " + kind.Maintenance.Device
 	case *journalpb.Control_ChangeTopology:
 		return "change_topology", kind.ChangeTopology
+	case *journalpb.Control_AgentDrain:
+		return "drain_agent", fmt.Sprintf("%s for %d seconds", model.SourceNode(kind.AgentDrain.Incarnation), kind.AgentDrain.Lasts/1e9)
 	case *journalpb.Control_ControlDevice:
 		return "control_device", kind.ControlDevice
 	}

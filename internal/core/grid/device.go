@@ -137,7 +137,9 @@ func (g *Grid) devicesDown(id uint64, author *agent, down *journalpb.DevicesDown
 		return reason
 	}
 	cause := down.Reason
-	if author == nil {
+	if author == nil && !slices.ContainsFunc(devices, func(d *device) bool { return !d.handedOver() }) {
+		cause = reprisev1.Reason_REASON_PROVIDER_OUTAGE // No command can have begun.
+	} else if author == nil {
 		cause = reprisev1.Reason_REASON_AGENT_SILENT
 	} else if cause == accepted {
 		cause = reprisev1.Reason_REASON_DEVICE_CRASH

@@ -140,6 +140,7 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 
 	g.noteStop(rulesBefore)
 	g.expireReservations()
+	g.refundGaps(before)
 	g.forgetJobs()
 	sweeps := before/sweepInterval != g.now()/sweepInterval
 	if sweeps || g.faultRetention() == minRetention && before/minRetention != g.now()/minRetention {
@@ -250,6 +251,10 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.amend(kind.Amendment)
 	case *journalpb.Control_DevicesDown:
 		return g.silenced(in.ordinal, kind.DevicesDown)
+	case *journalpb.Control_AgentQuiet:
+		g.noteQuiet(kind.AgentQuiet)
+	case *journalpb.Control_AgentDrain:
+		g.drainAgent(kind.AgentDrain)
 	case *journalpb.Control_Divergence:
 		g.divergence(in.ordinal, kind.Divergence)
 	case *journalpb.Control_GrantToken:

@@ -12,7 +12,7 @@ import (
 // A command belongs to one window id, an agent runs only the windows that its schedule has had, and a new incarnation
 // revokes all those that were announced before it. So no two incarnations can run one command, whatever their clocks say.
 //
-// An agent may still start commands on a schedule until that seal's lease ends, and leave them running for model.RunOn more. Time in which
+// An agent may still start commands on a schedule until that seal's lease ends, and leave them running until letGo. Time in which
 // it could so run a command that has been given up is in doubt: it stays closed until the agent confirms that it has heard, or until that is over.
 // An incarnation that has been replaced confirms nothing, so its successor waits for all the time in which it could use a device.
 
@@ -27,6 +27,7 @@ type tenure struct {
 	stoppedAt model.Time
 	// slowUntil is when the delays of its confirmations will have been forgotten.
 	slowUntil model.Time
+	hold
 }
 
 // doubt is time on a device that is closed to new windows. It is blind state.
@@ -68,10 +69,11 @@ func (g *Grid) mayHaveRun(d *device) model.Time {
 
 // usableUntil returns until when an agent that hears nothing more may use a window, or 0 if it knows nothing of it.
 func (g *Grid) usableUntil(r *reservation) model.Time {
-	if r.Start >= g.announced || !g.Rules().LeasesWindows() {
+	a := r.device.agent
+	if r.Start >= g.leaseEnd(a) || !g.Rules().LeasesWindows() || r.device.handedOver() {
 		return 0
 	}
-	return min(r.End, g.announced+model.RunOn)
+	return min(r.End, g.letGo(a)+a.stopsWithin())
 }
 
 // vacate comes before a window leaves its place.
@@ -79,16 +81,24 @@ func (g *Grid) vacate(r *reservation) {
 	r.device.vacatedUntil = max(r.device.vacatedUntil, g.usableUntil(r))
 }
 
-// outwait closes the devices of an incarnation that is being replaced, for as long as it may use them.
-func (g *Grid) outwait(a *agent) {
+// outwait closes the devices of an incarnation that is being replaced, for as long as it may use them. One whose process is known to have ended has let go.
+func (g *Grid) outwait(a *agent, ended bool) {
 	if !g.Rules().LeasesWindows() || a.switched != 0 && g.Rules().SwitchesAtAFullStop() {
 		return
 	}
+	stopped := never
+	if ended && a.terms != nil {
+		stopped = g.now() + a.stopsWithin()
+	}
 	for _, d := range a.devices {
-		d.closedUntil = max(d.closedUntil, d.vacatedUntil)
-		for _, r := range d.appendStarting(nil, 0, g.announced) {
-			d.closedUntil = max(d.closedUntil, g.usableUntil(r))
+		if d.handedOver() {
+			continue
 		}
+		used := d.vacatedUntil
+		for _, r := range d.appendStarting(nil, 0, g.announced) {
+			used = max(used, g.usableUntil(r))
+		}
+		d.closedUntil = max(d.closedUntil, min(used, stopped))
 	}
 }
 
@@ -98,12 +108,12 @@ func (g *Grid) soonest(r *reservation, d *device) model.Time {
 }
 
 // renewTenure follows the start of a new incarnation.
-func (g *Grid) renewTenure(a *agent) {
+func (g *Grid) renewTenure(a *agent, terms *journalpb.Terms) {
+	next := tenure{hold: g.takeOver(a, terms)}
 	if g.Rules().LeasesWindows() && len(a.devices) > 0 {
-		a.tenure = tenure{madeGood: a.madeGood}
-	} else {
-		a.tenure = tenure{}
+		next.madeGood = a.madeGood
 	}
+	a.tenure = next
 }
 
 // unanswered notes that the agent may hold commands of a window which is about to be given up.
@@ -138,7 +148,7 @@ func (g *Grid) mayMove(r *reservation) bool {
 
 // awaitedEpoch returns the latest epoch that an agent has yet to confirm, or 0.
 func (a *agent) awaitedEpoch() model.Epoch {
-	epoch := a.switched
+	epoch := max(a.switched, a.quietEpoch)
 	for _, d := range a.devices {
 		epoch = max(epoch, d.doubt.epoch)
 	}
@@ -150,6 +160,9 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 	epoch := model.Epoch(heard.Epoch)
 	if epoch >= g.Epoch() {
 		return reprisev1.Reason_REASON_MALFORMED
+	}
+	if a.terms == nil {
+		a.terms = heard.Terms
 	}
 	if epoch >= a.switched {
 		a.switched, a.toldUntil = 0, 0

@@ -131,7 +131,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		node := model.NodeID(a.Node)
 		g.agents.Set(node, &agent{node: node, incarnation: a.Incarnation, appliedSeq: a.AppliedSeq, provider: a.Provider, tenure: tenure{
 			switched: model.Epoch(a.Switched), toldUntil: model.Time(a.ToldUntil), madeGood: model.Time(a.MadeGood),
-			stoppedAt: model.Time(a.StoppedAt), slowUntil: model.Time(a.SlowUntil),
+			stoppedAt: model.Time(a.StoppedAt), slowUntil: model.Time(a.SlowUntil), hold: loadHold(a.Hold),
 		}})
 	}
 	for _, saved := range state.Devices {
@@ -161,7 +161,7 @@ func (g *Grid) loadDevices(state *journalpb.GridState) error {
 		for _, o := range saved.Outages {
 			g.addOutage(d, &outage{
 				fault: o.Fault, until: model.Time(o.Until), reached: model.Time(o.Reached), restored: model.Time(o.Restored),
-				extent: model.Time(o.Extent), over: o.Over,
+				extent: model.Time(o.Extent), over: o.Over, gentle: o.Gentle,
 			})
 		}
 		g.addDevice(d)

@@ -22,11 +22,13 @@ type outage struct {
 	// extent is later than the start of every window that it has stopped.
 	extent model.Time
 	over   bool
+	// gentle says that it revokes no window, and only makes new ones wait.
+	gentle bool
 }
 
 func (o *outage) forGood() bool { return o.until == never }
 
-func (o *outage) reaching() bool { return !o.over || o.forGood() && o.reached != never }
+func (o *outage) reaching() bool { return !o.gentle && (!o.over || o.forGood() && o.reached != never) }
 
 // reach is the time before which no window can open.
 func (o *outage) reach(now model.Time) model.Time { return max(o.until, now+Near) }

@@ -29,6 +29,9 @@ func (g *Grid) lose(id uint64, loss *journalpb.Loss) {
 	all := slices.Contains(loss.Lanes, uint32(model.ControlLane))
 	if all {
 		g.losePlans()
+		for _, a := range g.agents.Values() {
+			a.forgetHandover() // A successor may have gone on with its windows.
+		}
 	}
 	if id == g.omitted {
 		return

@@ -33,7 +33,7 @@ func (g *Grid) piecesButJobs() (pieces []func() []byte) {
 		head.Agents = append(head.Agents, &journalpb.GridAgent{
 			Node: uint32(a.node), Incarnation: a.incarnation, AppliedSeq: a.appliedSeq, Provider: a.provider,
 			Switched: uint64(a.switched), ToldUntil: int64(a.toldUntil), MadeGood: int64(a.madeGood),
-			StoppedAt: int64(a.stoppedAt), SlowUntil: int64(a.slowUntil),
+			StoppedAt: int64(a.stoppedAt), SlowUntil: int64(a.slowUntil), Hold: a.save(),
 		})
 	}
 	now(head)
@@ -145,6 +145,7 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 	for _, o := range d.outages {
 		saved.Outages = append(saved.Outages, &journalpb.GridOutage{
 			Fault: o.fault, Until: int64(o.until), Reached: int64(o.reached), Restored: int64(o.restored), Extent: int64(o.extent), Over: o.over,
+			Gentle: o.gentle,
 		})
 	}
 	return saved

@@ -74,8 +74,11 @@ type Agent struct {
 	wokeAt model.Time
 	// sparesUntil is the uptime before which, after that silence, no running command is told to stop.
 	sparesUntil time.Duration
-	// departure is set once it has been asked to leave.
+	// departure is set once it has been asked to leave, and drain is the grid's wish for that, if any.
 	departure *departure
+	drain     *journalpb.AgentDrain
+	// polled is the latest Progress.Through.
+	polled model.Time
 	// inCharge says that the schedule names this incarnation, and applied how
 	// many of its control inputs the grid has taken into account.
 	inCharge bool
@@ -96,13 +99,22 @@ type Agent struct {
 
 // New starts a new incarnation of the agent that env belongs to.
 func New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
-	return NewTraced(env, topology, driver, nil)
+	return Start{}.New(env, topology, driver)
 }
 
-// NewTraced is New for an agent that may have a trace.
-func NewTraced(env actor.Env, topology *journalpb.Topology, driver Driver, trace Trace) *Agent {
+// Start is what an incarnation may know beyond its driver.
+type Start struct {
+	Turn Turn
+	// Trace may be nil.
+	Trace Trace
+	// StopsWithin is how long the equipment may go on after a command is told to stop, or the agent dies. A successor waits for that.
+	StopsWithin time.Duration
+}
+
+// New starts it.
+func (s Start) New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
-		env: env, driver: driver, tracer: trace, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
+		env: env, driver: driver, tracer: s.Trace, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{}, pool: pool{byJob: map[model.JobID]int{}},
 	}
@@ -117,9 +129,12 @@ func NewTraced(env actor.Env, topology *journalpb.Topology, driver Driver, trace
 		}
 		a.devices, a.byName[d.name] = append(a.devices, d), d
 	}
-	start := &journalpb.AgentStart{Provider: provider, Devices: devices}
-	if trace != nil {
-		start.Predecessor = trace.Left()
+	start := &journalpb.AgentStart{Provider: provider, Devices: devices, Claim: s.Turn.Claim}
+	if s.Trace != nil {
+		start.Predecessor = s.Trace.Left()
+	}
+	if a.lease.terms = (&journalpb.Terms{StopsWithin: int64(s.StopsWithin)}); s.Turn.TakesTerms || a.gridTakesTerms() {
+		start.Terms = a.lease.terms
 	}
 	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: start}})
 	env.After(0, heartbeat{})
@@ -158,7 +173,8 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 	case stall.Ask:
 		a.env.Send(from, a.Progress())
 	case Leave:
-		a.departure = &departure{asker: from, deadline: a.env.Uptime() + m.Patience}
+		d := a.beginDeparture()
+		d.asker, d.deadline = &from, a.env.Uptime()+m.Patience
 	case Wake:
 		a.due = true
 	case alarm:
@@ -194,6 +210,9 @@ func (a *Agent) control(request *reprisev1.ControlDeviceRequest) *meshpb.DeviceC
 	if d := a.byName[request.GetTarget()]; describes && d != nil && request.GetAction() == "describe" {
 		return &meshpb.DeviceControlled{Target: describer.Target(d.index)}
 	}
+	if a.departure.lettingGo() {
+		return &meshpb.DeviceControlled{Error: "the agent is handing over its devices; try again"}
+	}
 	a.due = true
 	return change(&a.versions, request, func() error { return a.driver.Control(a.now(), request) })
 }
@@ -204,7 +223,7 @@ func (a *Agent) Flush() {
 		return
 	}
 	// Until the first schedule, the clock may be far out, and the driver must not see it.
-	if a.due && a.epoch != 0 {
+	if a.due && a.epoch != 0 && !a.departure.finished() {
 		a.due = false
 		a.confirm()
 		if a.runDevices(); a.due { // A command has ended, and the next is there.
@@ -216,6 +235,9 @@ func (a *Agent) Flush() {
 	a.lease.startBy.Store(int64(a.currentUntil()))
 	a.outbox.producer.Flush()
 }
+
+// Incarnation returns its source id.
+func (a *Agent) Incarnation() uint64 { return a.outbox.source }
 
 // Brief implements actor.Brief: drivers do not block.
 func (*Agent) Brief() bool { return true }
@@ -234,7 +256,10 @@ func (a *Agent) heartbeat() {
 	a.changed = false
 	a.askTime()
 	a.forgetClosed()
-	a.account()
+	if !a.departure.finished() {
+		a.account()
+		a.stateTerms()
+	}
 	a.listen()
 	if now := a.env.Uptime(); now >= a.refreshAt {
 		a.refreshAt = now + refreshInterval

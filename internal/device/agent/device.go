@@ -58,7 +58,9 @@ type window struct {
 	opened, runsFreely, removed bool
 	// movable says that the grid may move it until just before its start, and heldBack that its first command has had to wait for that.
 	movable, heldBack bool
-	// suspended says that the driver has had to release it for want of news, which last happened at suspendedAt.
+	// spent says that a command has ended it early for all later ones.
+	spent bool
+	// suspended says that the driver has had to release it for want of news or for a handover, which last happened at suspendedAt.
 	suspended   bool
 	suspendedAt model.Time
 
@@ -128,7 +130,11 @@ func (a *Agent) rests(d *device, outOfNews bool) bool {
 	if w == nil {
 		return len(d.begun) == 0
 	}
-	return len(d.begun) == 1 && a.runnable(d) && !w.suspended && !outOfNews && w.ready() == nil && !slices.ContainsFunc(w.outlets, func(out outlet) bool { return len(out.batch) > 0 })
+	return len(d.begun) == 1 && a.runnable(d) && !w.suspended && !outOfNews && w.ready() == nil && !w.holdsItems()
+}
+
+func (w *window) holdsItems() bool {
+	return slices.ContainsFunc(w.outlets, func(out outlet) bool { return len(out.batch) > 0 })
 }
 
 // runDevices brings every device up to the present, and sets the next alarm.
@@ -151,6 +157,7 @@ func (a *Agent) runDevices() {
 	var progress Progress
 	if !congested {
 		progress = a.driver.Poll(now, reporter{a})
+		a.polled = progress.Through
 	}
 	wake, outOfNews := now+model.Time(heartbeatInterval), a.OutOfNews()
 	if progress.Next != 0 {

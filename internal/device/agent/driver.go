@@ -20,7 +20,7 @@ type Driver interface {
 	Acquire(now model.Time, window *Window)
 	// Release ends the open window, on time or early. The driver abandons a
 	// command that is still running in it. A window that was released for want
-	// of news from the cluster is acquired again if news comes before its end.
+	// of news from the cluster is acquired again if news comes before its end, and one that was handed over by the successor's driver.
 	Release(now model.Time, window *Window)
 	// Start runs a command in its open window. The window's next command starts
 	// only after this one has been answered with model.FlagLast.
@@ -134,6 +134,8 @@ type Window struct {
 	// Fence identifies the agent's incarnation. Equipment that several agents
 	// can reach must refuse any fence that a later Acquire has replaced.
 	Fence uint64
+	// Spent says that under an earlier incarnation, a command has ended it early. Every later one must get model.NoTimeLeft too.
+	Spent bool
 }
 
 // Command is one task for a device. Its window's Cell and Reservation, with its

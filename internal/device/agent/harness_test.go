@@ -76,7 +76,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	topology := &journalpb.Topology{Nodes: []*journalpb.JournalNode{{Id: uint32(journalNode)}}, Lanes: []*journalpb.LaneConfig{lane, lane}}
 	w.node = w.sim.Add(agentAddr.Node, func(n *simnet.Node) {
 		w.driver.open, w.driver.running = [2]*agent.Window{}, nil
-		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.NewTraced(env, topology, w.driver, &w.trace) })
+		n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.Start{Trace: &w.trace}.New(env, topology, w.driver) })
 	})
 	w.seal()
 	w.runTo(50 * ms)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -28,6 +30,11 @@ func overdueAt(start, end model.Time) model.Time { return min(start+lateNews, en
 type lease struct {
 	// inForce says that the grid's rules have leases. Under earlier ones a schedule is good for ever.
 	inForce bool
+	// agreed says that the grid has its terms, so it has the long hold and can hand over.
+	terms  *journalpb.Terms
+	agreed bool
+	// Unless quietAt is 0, the grid does not hear it, and no later seal renews the lease.
+	quietAt model.Time
 	// doubted says that logical time may be far behind the true time, as after a long stop. A window that ran then would take time that is
 	// another's, or closed, so that stretch counts as a lapse. heldIdle says that the one which is yet to be reported has had some of it.
 	doubted, heldIdle bool
@@ -62,12 +69,28 @@ func (a *Agent) current(now model.Time) bool { return now < a.currentUntil() }
 
 func (a *Agent) currentUntil() model.Time {
 	switch {
-	case a.clock.slept != 0 || a.lease.doubted:
+	case a.clock.slept != 0 || a.lease.doubted || a.departure.lettingGo():
 		return 0
 	case a.lease.inForce:
-		return model.LeaseEnd(a.gridTime)
+		return model.LeaseEnd(a.lease.renewedAt(a.gridTime))
 	}
 	return math.MaxInt64
+}
+
+// renewedAt returns the time from which the lease runs, on the schedule of a seal.
+func (l *lease) renewedAt(sealed model.Time) model.Time {
+	return min(sealed, cmp.Or(l.quietAt, sealed))
+}
+
+func (a *Agent) gridTakesTerms() bool {
+	return rules.InForce(a.outbox.producer.Topology()).HandsOverWindows()
+}
+
+// stateTerms is for an incarnation that did not know at its start that the grid takes them.
+func (a *Agent) stateTerms() {
+	if a.inCharge && !a.lease.agreed && a.departure == nil && a.applied >= a.lease.seq && a.gridTakesTerms() {
+		a.lease.seq = a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{Terms: a.lease.terms}}})
+	}
 }
 
 // holdLeft returns for how much longer its devices may stay at work without news.
@@ -92,7 +115,15 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 		a.forgetFrom(model.LeaseEnd(sealed), sealed)
 		a.lease.inForce, a.gridTime = true, sealed
 	}
-	a.lease.holdsUntil = a.env.Uptime() + time.Duration(model.LeaseEnd(model.Time(update.GetTime()))+model.RunOn-now)
+	renewed := a.lease.renewedAt(a.gridTime)
+	if schedule.GetIncarnation() == a.outbox.source {
+		a.lease.agreed, a.lease.quietAt = schedule.GetAgreed(), model.Time(schedule.GetQuietAt())
+		if !a.inCharge { // Windows that it inherits may have passed before its first news.
+			a.lease.lapsedAt = model.Time(schedule.GetInheritedAt())
+		}
+	}
+	letGo := model.LeaseEnd(a.lease.renewedAt(model.Time(update.GetTime()))) + model.RunOnUnder(a.lease.agreed)
+	a.lease.holdsUntil = a.env.Uptime() + time.Duration(letGo-now)
 	a.lease.wanted = max(a.lease.wanted, model.Epoch(schedule.GetConfirm()))
 	a.noteAge(update, now)
 	late := func(w *journalpb.Window) bool {
@@ -101,12 +132,12 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 	}
 	a.lease.doubted = update.GetDoubted()
 	a.lease.heldIdle = a.lease.heldIdle || a.lease.doubted
-	lapsed := now >= model.LeaseEnd(a.gridTime) || a.lease.heldIdle
+	lapsed := now >= model.LeaseEnd(renewed) || a.lease.heldIdle
 	if w := a.lease.awaiting; w != nil && w.fixedAt(model.Time(update.GetTime())) {
 		lapsed, a.lease.awaiting = lapsed || now >= overdueAt(w.Start, w.End), nil
 	}
 	if a.lease.inForce && a.inCharge && a.lease.lapsedAt == 0 && (lapsed || slices.ContainsFunc(schedule.GetAdded(), late)) {
-		a.lease.lapsedAt, a.lease.gridBehind = a.gridTime, gridsShare(update, now)
+		a.lease.lapsedAt, a.lease.gridBehind = renewed, gridsShare(update, now)
 	}
 	// A device may be waiting for this update, whether or not it changes the schedule.
 	if !a.current(now) || a.lease.lapsedAt != 0 {
@@ -148,7 +179,7 @@ func (a *Agent) forgetFrom(start, sealed model.Time) {
 func (a *Agent) confirm() {
 	var lapse *journalpb.Lapse
 	now := a.now()
-	due := a.current(now) || a.lease.doubted && a.lease.lapsedAt+idleReportEvery <= a.gridTime && now < model.LeaseEnd(a.gridTime)
+	due := a.current(now) || a.departure.lettingGo() || a.lease.doubted && a.lease.lapsedAt+idleReportEvery <= a.gridTime && now < model.LeaseEnd(a.gridTime)
 	if a.lease.lapsedAt != 0 && due && a.epoch >= a.newest {
 		lapse, a.lease.lapsedAt, a.lease.recoveredAt = a.describeLapse(now), 0, now
 		a.lease.heldIdle = a.lease.doubted

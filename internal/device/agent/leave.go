@@ -1,51 +1,150 @@
 package agent
 
 import (
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// Leave asks an agent to prepare its stop, and is sent back once it has. It starts no more commands, journals the outcomes of those that
-// run, and then reports their devices down. So commands that never started are revoked, and only one that outlasts it has an unknown outcome.
+// An agent hands over its windows in this order, so that its successor can go on in them and repeat nothing:
+//
+//  1. It starts no more commands, and waits for those that run.
+//  2. It releases its open windows at the driver, and takes all that the driver has produced in them.
+//  3. It waits until all that it has offered is saved.
+//  4. It journals a Handover, which says how far it has come in each window, and never touches a device again.
+
+// departEvery paces its looks meanwhile.
+const departEvery = model.Time(5 * time.Millisecond)
+
+// Leave asks an agent to hand over its windows because its process is to stop, and is sent back once it has, or cannot.
 type Leave struct {
-	// Patience is how long running commands may take.
+	// Patience is how long running commands may take. The device of one that outlasts it is not handed over, and its outcome is unknown.
 	Patience time.Duration
 }
 
+// An Occupier is a Driver whose device may still be at work on a command that has been abandoned.
+type Occupier interface {
+	Occupied(device int) bool
+}
+
 type departure struct {
-	asker    actor.Addr
-	deadline time.Duration // uptime
-	reported bool
+	// since is when it stopped starting commands.
+	since model.Time
+	// asker has sent a Leave, which ends at the uptime deadline. Without one, the grid has asked.
+	asker    *actor.Addr
+	deadline time.Duration
+	// devices are those that it has let go of, at letGoAt.
+	devices []*device
+	letGoAt model.Time
+	// handover is set once they have nothing more to offer, and sent says that it has been offered too.
+	handover *journalpb.Handover
+	sent     bool
+}
+
+func (d *departure) lettingGo() bool { return d != nil && d.letGoAt != 0 }
+
+func (d *departure) finished() bool { return d != nil && d.handover != nil }
+
+func (a *Agent) beginDeparture() *departure {
+	if a.departure == nil {
+		a.departure = &departure{since: a.now()}
+	}
+	a.due = true
+	return a.departure
+}
+
+// heedDrain follows the grid's wish. One that is called off too late ends in a handover all the same.
+func (a *Agent) heedDrain(drain *journalpb.AgentDrain) {
+	if a.drain = drain; drain != nil {
+		a.beginDeparture()
+	} else if d := a.departure; d != nil && d.asker == nil && !d.lettingGo() {
+		a.departure = nil
+	}
 }
 
 func (a *Agent) depart() {
-	switch d := a.departure; {
+	d, now := a.departure, a.now()
+	switch {
 	case d == nil:
-	case !a.inCharge || !a.current(a.now()):
-		a.env.Send(d.asker, Leave{}) // Nobody would hear of it.
-	case !d.reported:
-		if idle := a.idleDevices(); len(idle) == len(a.devices) || a.env.Uptime() >= d.deadline {
-			d.reported = true
-			reporter{a}.Down(a.now(), idle, reprisev1.Reason_REASON_PROVIDER_OUTAGE, a.env.Self().Node.String()+" was stopped")
+		return
+	case d.sent && a.lease.agreed:
+		if a.outbox.unsavedBytes() == 0 {
+			a.displace()
 		}
-	case !slices.ContainsFunc(a.devices, func(each *device) bool { return !a.settled(each) }):
-		a.env.Send(d.asker, Leave{})
+	case d.finished():
+		if a.outbox.unsavedBytes() == 0 && a.applied >= a.lease.seq {
+			d.sent = true
+			a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_Handover{Handover: d.handover}})
+		}
+	case d.lettingGo():
+		a.finishDevices(d)
+	case !a.inCharge || !a.current(now):
+		if d.asker != nil && (!a.lease.agreed || a.OutOfNews()) {
+			a.env.Send(*d.asker, Leave{}) // Nobody would hear of it.
+		}
+	case !a.lease.agreed:
+		a.departUnderEarlierRules(d)
+	case a.lease.lapsedAt == 0:
+		if idle := a.idleDevices(); len(idle) == len(a.devices) || d.asker != nil && a.env.Uptime() >= d.deadline {
+			d.devices, d.letGoAt = idle, now
+		}
+	}
+	if !d.finished() && a.epoch != 0 {
+		a.restUntil = 0
+		a.wakeAt(now, now+departEvery)
 	}
 }
 
-// idleDevices returns those on which every command that has started has its outcome in the journal.
-func (a *Agent) idleDevices() (idle []int) {
-	busy := make([]bool, len(a.devices))
-	for _, w := range a.windows {
-		busy[w.Device] = busy[w.Device] || w.running != nil || w.owes() || !w.runsFreely && len(w.unsaved)+w.results > 0
+// idleDevices returns those on which every command that has started has ended.
+func (a *Agent) idleDevices() []*device {
+	occupier, tells := a.driver.(Occupier)
+	return slices.DeleteFunc(slices.Clone(a.devices), func(d *device) bool {
+		return tells && occupier.Occupied(d.index) || slices.ContainsFunc(d.begun, func(w *window) bool { return w.running != nil || w.owes() })
+	})
+}
+
+// finishDevices draws up the handover, once each device has only its open window left, and no result of that.
+func (a *Agent) finishDevices(d *departure) {
+	unfinished := func(each *device) bool {
+		return !a.settled(each) || slices.ContainsFunc(each.begun, func(w *window) bool {
+			return w != each.acquired || !w.suspended || w.suspendedAt > a.polled || w.holdsItems()
+		})
 	}
-	for i := range busy {
-		if !busy[i] {
-			idle = append(idle, i)
+	if slices.ContainsFunc(d.devices, unfinished) {
+		return
+	}
+	d.handover = &journalpb.Handover{Devices: names(d.devices), Through: int64(min(a.gridTime, d.letGoAt))}
+	for _, id := range slices.SortedFunc(maps.Keys(a.windows), windowID.compare) {
+		w := a.windows[id]
+		if !slices.Contains(d.devices, a.devices[w.Device]) || w.removed || !w.begun && w.nextCommand == 1 && !w.Spent {
+			continue
 		}
+		handed := &journalpb.HandedWindow{Cell: uint64(w.Cell), Id: w.Reservation, NextCommand: w.nextCommand, Spent: w.Spent || w.spent}
+		switch {
+		case w.outlets == nil:
+			handed.NextCommand = 0
+		case w.runsFreely:
+			handed.IdleSince = int64(w.suspendedAt)
+		default:
+			handed.IdleSince = int64(max(d.since, w.answeredAt))
+		}
+		d.handover.Windows = append(d.handover.Windows, handed)
 	}
-	return idle
+}
+
+// displace ends an incarnation that has handed over, or that the grid no longer names.
+func (a *Agent) displace() {
+	d := a.departure
+	if d != nil && d.asker != nil {
+		a.env.Send(*d.asker, Leave{})
+	}
+	cause := &Displaced{Incarnation: a.outbox.source, MayStandBy: a.lease.agreed}
+	if d != nil && d.sent {
+		cause.HandedOver, cause.Drained = true, a.drain != nil && !a.drain.ForSuccessor
+	}
+	a.stop(cause)
 }

@@ -47,6 +47,7 @@ func (r reporter) Answer(command *Command, result *Result) {
 	r.add(w, command.Number, command.Tag, result)
 	if result.Flags&model.FlagLast != 0 {
 		w.running, w.answeredAt = nil, result.At
+		w.spent = w.spent || command.MayEndEarly && model.EndsWindow(result.Flags, result.Payload)
 	}
 }
 

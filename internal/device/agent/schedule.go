@@ -16,6 +16,10 @@ type windowID struct {
 
 func idOf(w *journalpb.Window) windowID { return windowID{model.CellID(w.GetCell()), w.GetId()} }
 
+func (id windowID) compare(other windowID) int {
+	return cmp.Or(cmp.Compare(id.cell, other.cell), cmp.Compare(id.reservation, other.reservation))
+}
+
 func (w *Window) id() windowID { return windowID{w.Cell, w.Reservation} }
 
 // updateSchedule applies an update, if it leads on from the epoch held.
@@ -68,7 +72,7 @@ func (a *Agent) updateStanding(schedule *journalpb.Schedule) {
 	mine := schedule.GetIncarnation() == a.outbox.source
 	switch {
 	case !mine && a.inCharge:
-		a.stop(ErrSuperseded)
+		a.displace()
 		return
 	case !mine:
 		return
@@ -77,6 +81,9 @@ func (a *Agent) updateStanding(schedule *journalpb.Schedule) {
 		a.listen()
 	}
 	a.inCharge, a.applied = true, schedule.GetAppliedSeq()
+	if a.heedDrain(schedule.GetDrain()); a.departure.finished() {
+		return
+	}
 	for _, d := range a.devices {
 		d.listedDown = false
 	}
@@ -155,6 +162,13 @@ func (a *Agent) addWindow(granted *journalpb.Window) {
 		until: end, cause: model.Epoch(granted.GetEpoch()), nextCommand: 1, outlets: outletsOf(granted), movable: granted.GetMovable(),
 	}
 	a.windows[w.id()] = w
+	if handed := granted.GetHanded(); handed != nil {
+		w.nextCommand, w.Spent = handed.GetNextCommand(), handed.GetSpent()
+	}
+	if w.nextCommand == 0 { // It is closed, and must stay so through further handovers.
+		w.begun, w.until, w.outlets, a.closed = true, start, nil, append(a.closed, w)
+		return
+	}
 	d.upcoming.Set(w)
 }
 

@@ -7,14 +7,17 @@ import (
 )
 
 // An agent cannot tell whether the control lane is down or has given its devices to a successor, which the grid makes wait
-// for model.RunOn past the lease. So by then it lets go of each device. The window and its queued commands wait for news.
+// until its hold is over. So by then it lets go of each device. The window and its queued commands wait for news.
 
 // OutOfNews reports whether it has gone without news for so long that it must let go of its devices.
 func (a *Agent) OutOfNews() bool { return a.holdLeft() <= 0 }
 
 // noteWaking follows a pause. The devices have run on through that, so their commands get as long again for news, or their outcomes, to come.
+// That is only where no standby can have taken over meanwhile.
 func (a *Agent) noteWaking(pause time.Duration) {
-	a.wokeAt, a.sparesUntil = a.now(), a.env.Uptime()+min(pause, time.Duration(model.RunOn))
+	if a.wokeAt = a.now(); !a.lease.agreed {
+		a.sparesUntil = a.env.Uptime() + min(pause, time.Duration(model.RunOn))
+	}
 }
 
 func (a *Agent) suspendOrResume(now model.Time, w *window) {
@@ -26,7 +29,7 @@ func (a *Agent) suspendOrResume(now model.Time, w *window) {
 			w.running.stopped = true
 			stopper.Stop(w.running)
 		}
-	case !w.suspended && !holds:
+	case !w.suspended && (!holds || a.departure.lettingGo() && w.running == nil):
 		w.suspended, w.suspendedAt = true, now
 		a.driver.Release(now, &w.Window)
 	case w.suspended && holds && a.current(now) && w.running == nil:

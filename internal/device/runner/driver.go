@@ -5,6 +5,7 @@ package runner
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -31,6 +32,8 @@ type device struct {
 	task        *Task // the running command, if any
 	// busy is held by a command's goroutine. An abandoned one may take a while to stop, and the next waits for it.
 	busy sync.Mutex
+	// launched counts the goroutines that hold it or wait for it.
+	launched atomic.Int32
 	// announced are the settings that the open window has been told.
 	announced []byte
 	// spent is the latest window that has ended early for its commands.
@@ -133,12 +136,14 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 	}
 	t := newTask(now, command, dev.description)
 	t.afterFailure = command.Number > 1 && dev.succeeded != turn{command.Window, command.Number - 1}
-	if dev.task = t; dev.spent == command.Window {
+	if dev.task = t; dev.spent == command.Window || command.Window.Spent {
 		t.Fail(errSpent)
 		return
 	}
+	dev.launched.Add(1)
 	d.workers.Go(func() {
 		defer d.wake()
+		defer dev.launched.Add(-1)
 		dev.busy.Lock()
 		defer dev.busy.Unlock()
 		defer t.failOnPanic()
@@ -151,6 +156,9 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 		}
 	})
 }
+
+// Occupied implements agent.Occupier.
+func (d *Driver) Occupied(device int) bool { return d.devices[device].launched.Load() > 0 }
 
 // Poll implements agent.Driver.
 func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {

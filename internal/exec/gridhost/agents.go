@@ -15,13 +15,11 @@ import (
 )
 
 const (
-	// SilenceLimit is how long an agent may go unheard by every control replica before its devices count as down.
-	SilenceLimit = time.Duration(grid.Silence)
-	// Silence is counted in ticks of a leader whose epochs advance, so that a
-	// pause or an election on this side is never blamed on an agent.
-	silentTicks = int(SilenceLimit / copies.TickEvery)
-	// After askTicks of it, the other hosts are asked, since the fault may be this one's link.
-	askTicks = silentTicks / 2
+	// Silence is counted in ticks of a leader whose epochs advance, so that a pause or an election on this side is never blamed on an agent.
+	// After quietTicks of it, the agent's lease is stopped.
+	quietTicks = int(2 * time.Second / copies.TickEvery)
+	// After askTicks, the other hosts are asked, since the fault may be this one's link.
+	askTicks = quietTicks / 2
 	// keptChanges of an agent's schedule spare it a whole one when it lags a little.
 	keptChanges = 128
 	// A change to over largestChange windows may not fit a message. An agent that missed it could never be told again, so it gets a whole schedule.
@@ -48,7 +46,12 @@ type agentWatch struct {
 	changed model.Epoch
 	// wholeAt spaces out whole schedules.
 	wholeAt time.Duration
+	// standbys are by seat.
+	standbys map[model.NodeID]standby
 }
+
+// heardAt returns the uptime of its latest heartbeat.
+func (a *agentWatch) heardAt() time.Duration { return a.expires - watchLease }
 
 func (h *Host) agent(node model.NodeID) *agentWatch {
 	if h.schedules.agents == nil {
@@ -132,25 +135,40 @@ func (h *Host) reportSilentAgents() {
 	counting := h.leading() && s.stuckTicks <= int(time.Second/copies.TickEvery)
 	for _, agent := range h.grid.Agents() {
 		a := h.agent(agent.Node)
-		if a.silent++; !counting || len(agent.Up) == 0 {
+		if a.silent++; !counting || len(agent.Up)+len(agent.Kept) == 0 && !h.hasLease(agent) {
 			a.silent = 0
 		}
-		if a.silent > askTicks {
+		if a.silent > askTicks && agent.State != reprisev1.Holding_STATE_HANDED_OVER {
 			h.askOthers(agent.Node)
 		}
-		if a.silent <= silentTicks {
-			continue
+		if a.silent > quietTicks && h.hasLease(agent) {
+			h.offer(&journalpb.Control{Kind: &journalpb.Control_AgentQuiet{AgentQuiet: &journalpb.AgentQuiet{Incarnation: agent.Incarnation}}})
 		}
-		a.silent = 0
-		detail := agent.Node.String() + " has been silent for " + SilenceLimit.String()
-		down := model.Input{
-			Kind: model.KindControl, Source: model.SourceOf(h.env.Self().Node, 0),
-			Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
-				Devices: agent.Up, Reason: reprisev1.Reason_REASON_AGENT_SILENT, Detail: detail,
-			}}}),
-		}
-		h.toLeader(&meshpb.Offer{Inputs: down.Append(nil)})
+		h.reportDown(agent.Up, a.silent, h.grid.Silence(), agent.Node.String()+" has been silent for ")
+		h.reportDown(agent.Kept, a.silent, max(h.grid.Silence(), model.Time(agent.Drain.GetLasts())), agent.Node.String()+" was stopped, and has had no successor for ")
 	}
+}
+
+// hasLease reports whether an agent's silence has yet to stop its lease.
+func (h *Host) hasLease(agent grid.Agent) bool {
+	renewed := []reprisev1.Holding_State{reprisev1.Holding_STATE_OUTDATED, reprisev1.Holding_STATE_HOLDING, reprisev1.Holding_STATE_DRAINING}
+	return h.grid.Rules().HandsOverWindows() && slices.Contains(renewed, agent.State)
+}
+
+// reportDown takes devices down after so many silent ticks. Each repeat would be a fault of its own, so it waits long for the last.
+func (h *Host) reportDown(devices []string, silent int, limit model.Time, detail string) {
+	const repeatTicks = int(time.Duration(grid.Silence) / copies.TickEvery)
+	if over := silent - 1 - int(time.Duration(limit)/copies.TickEvery); len(devices) > 0 && over >= 0 && over%repeatTicks == 0 {
+		h.offer(&journalpb.Control{Kind: &journalpb.Control_DevicesDown{DevicesDown: &journalpb.DevicesDown{
+			Devices: devices, Reason: reprisev1.Reason_REASON_AGENT_SILENT, Detail: detail + time.Duration(limit).String(),
+		}}})
+	}
+}
+
+// offer may be lost.
+func (h *Host) offer(control *journalpb.Control) {
+	in := model.Input{Kind: model.KindControl, Source: model.SourceOf(h.env.Self().Node, 0), Body: model.Marshal(control)}
+	h.toLeader(&meshpb.Offer{Inputs: in.Append(nil)})
 }
 
 // askOthers goes through the control lane, which knows its replicas.
@@ -160,7 +178,7 @@ func (h *Host) askOthers(agent model.NodeID) {
 
 func (h *Host) tellHeard(to model.NodeID, agent uint32) {
 	if a := h.schedules.agents[model.NodeID(agent)]; a != nil && a.expires != 0 && to != h.env.Self().Node {
-		h.env.Send(actor.Addr{Node: to, Port: actor.PortGrid}, &meshpb.AgentHeard{Agent: agent, Ago: int64(h.env.Uptime() - (a.expires - watchLease))})
+		h.env.Send(actor.Addr{Node: to, Port: actor.PortGrid}, &meshpb.AgentHeard{Agent: agent, Ago: int64(h.env.Uptime() - a.heardAt())})
 	}
 }
 

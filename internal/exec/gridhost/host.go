@@ -106,6 +106,10 @@ func (h *Host) receive(from actor.Addr, msg any) {
 		if from.Node.Role() == model.Agent && h.subscriber.Restored() {
 			h.watchSchedule(from, model.Epoch(m.Epoch))
 		}
+	case *meshpb.StandBy:
+		if h.subscriber.Restored() {
+			h.standBy(from, m)
+		}
 	case *meshpb.GridQuery:
 		// A worker asks whose some jobs are.
 		if role := from.Node.Role(); h.subscriber.Restored() && (role == model.Journal || role == model.Worker && m.Query.GetOwnersOf() != nil) {
@@ -121,6 +125,8 @@ func (h *Host) receive(from actor.Addr, msg any) {
 	case *meshpb.WatchGrid:
 		h.jobs.asked = jobWatch{from, model.Epoch(m.Epoch)}
 		h.watchJobs()
+	case *meshpb.GetHoldings:
+		h.env.Send(from, h.holdings())
 	case *meshpb.WhoHearsAgent:
 		h.tellHeard(from.Node, m.Agent)
 	case *meshpb.AgentHeard:

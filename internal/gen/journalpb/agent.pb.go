@@ -33,7 +33,9 @@ type Heard struct {
 	// Ignored if there is a lapse.
 	HeldUp *HeldUp `protobuf:"bytes,4,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	// The schedule asked for this, so it was sent at once. Since semantics 4.
-	Prompt        bool `protobuf:"varint,5,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	Prompt bool `protobuf:"varint,5,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	// Set by an incarnation that started without them. Since semantics 6.
+	Terms         *Terms `protobuf:"bytes,200,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,354 @@ func (x *Heard) GetPrompt() bool {
 	return false
 }
 
+func (x *Heard) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// An incarnation that states its terms keeps the long hold, heeds Schedule.quiet_at and Schedule.drain, and can take over windows. Since semantics 6, like the next five.
+type Terms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For how many nanoseconds its equipment may go on after a command is told to stop, or the agent dies.
+	StopsWithin   int64 `protobuf:"varint,1,opt,name=stops_within,json=stopsWithin,proto3" json:"stops_within,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Terms) GetStopsWithin() int64 {
+	if x != nil {
+		return x.StopsWithin
+	}
+	return 0
+}
+
+// From a journal node: no control replica hears this incarnation. Its lease is renewed no further until it speaks.
+type AgentQuiet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentQuiet) Reset() {
+	*x = AgentQuiet{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentQuiet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentQuiet) ProtoMessage() {}
+
+func (x *AgentQuiet) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentQuiet.ProtoReflect.Descriptor instead.
+func (*AgentQuiet) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AgentQuiet) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// From a journal node: this incarnation is to finish its commands, and hand over.
+type AgentDrain struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// For how many nanoseconds its windows then wait for a successor. 0 calls the drain off.
+	Lasts int64 `protobuf:"varint,2,opt,name=lasts,proto3" json:"lasts,omitempty"`
+	// Another process has asked for the devices, and no operator.
+	ForSuccessor  bool `protobuf:"varint,3,opt,name=for_successor,json=forSuccessor,proto3" json:"for_successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentDrain) Reset() {
+	*x = AgentDrain{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentDrain) ProtoMessage() {}
+
+func (x *AgentDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentDrain.ProtoReflect.Descriptor instead.
+func (*AgentDrain) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AgentDrain) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *AgentDrain) GetLasts() int64 {
+	if x != nil {
+		return x.Lasts
+	}
+	return 0
+}
+
+func (x *AgentDrain) GetForSuccessor() bool {
+	if x != nil {
+		return x.ForSuccessor
+	}
+	return false
+}
+
+// An incarnation's last input. It has let go of these devices, and every command that it began on them has its outcome in the journal.
+type Handover struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Devices []string               `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	// It has closed every window that ended by this time.
+	Through int64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Those that it has begun, or had taken over.
+	Windows       []*HandedWindow `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Handover) GetDevices() []string {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *Handover) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Handover) GetWindows() []*HandedWindow {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+type HandedWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The first command that has not run, or 0 if the window is closed.
+	NextCommand uint64 `protobuf:"varint,3,opt,name=next_command,json=nextCommand,proto3" json:"next_command,omitempty"`
+	// A command needed more time than was left, so no later one may run.
+	Spent bool `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
+	// Since when its device has stood idle for the handover, or 0.
+	IdleSince     int64 `protobuf:"varint,5,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandedWindow) Reset() {
+	*x = HandedWindow{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandedWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandedWindow) ProtoMessage() {}
+
+func (x *HandedWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandedWindow.ProtoReflect.Descriptor instead.
+func (*HandedWindow) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HandedWindow) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *HandedWindow) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HandedWindow) GetNextCommand() uint64 {
+	if x != nil {
+		return x.NextCommand
+	}
+	return 0
+}
+
+func (x *HandedWindow) GetSpent() bool {
+	if x != nil {
+		return x.Spent
+	}
+	return false
+}
+
+func (x *HandedWindow) GetIdleSince() int64 {
+	if x != nil {
+		return x.IdleSince
+	}
+	return 0
+}
+
+// Makes a start depend on this incarnation, or with 0 none, being the last, and being done with its devices.
+type Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Claim) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // A window has lost time, by default because an earlier window's command had not let go of its device.
 type HeldUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -120,7 +470,7 @@ type HeldUp struct {
 
 func (x *HeldUp) Reset() {
 	*x = HeldUp{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +482,7 @@ func (x *HeldUp) String() string {
 func (*HeldUp) ProtoMessage() {}
 
 func (x *HeldUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +495,7 @@ func (x *HeldUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldUp.ProtoReflect.Descriptor instead.
 func (*HeldUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeldUp) GetCell() uint64 {
@@ -197,7 +547,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +559,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +572,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lapse) GetStart() int64 {
@@ -265,7 +615,7 @@ type Lapse_Opened struct {
 
 func (x *Lapse_Opened) Reset() {
 	*x = Lapse_Opened{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +627,7 @@ func (x *Lapse_Opened) String() string {
 func (*Lapse_Opened) ProtoMessage() {}
 
 func (x *Lapse_Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +640,7 @@ func (x *Lapse_Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse_Opened.ProtoReflect.Descriptor instead.
 func (*Lapse_Opened) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{2, 0}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Lapse_Opened) GetCell() uint64 {
@@ -318,13 +668,37 @@ var File_reprise_journal_v1_agent_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"\xb5\x01\n" +
+	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"\xe7\x01\n" +
 	"\x05Heard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x123\n" +
 	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\x12\x16\n" +
-	"\x06prompt\x18\x05 \x01(\bR\x06prompt\"l\n" +
+	"\x06prompt\x18\x05 \x01(\bR\x06prompt\x120\n" +
+	"\x05terms\x18\xc8\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\"*\n" +
+	"\x05Terms\x12!\n" +
+	"\fstops_within\x18\x01 \x01(\x03R\vstopsWithin\".\n" +
+	"\n" +
+	"AgentQuiet\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"i\n" +
+	"\n" +
+	"AgentDrain\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05lasts\x18\x02 \x01(\x03R\x05lasts\x12#\n" +
+	"\rfor_successor\x18\x03 \x01(\bR\fforSuccessor\"z\n" +
+	"\bHandover\x12\x18\n" +
+	"\adevices\x18\x01 \x03(\tR\adevices\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\x12:\n" +
+	"\awindows\x18\x03 \x03(\v2 .reprise.journal.v1.HandedWindowR\awindows\"\x8a\x01\n" +
+	"\fHandedWindow\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
+	"\fnext_command\x18\x03 \x01(\x04R\vnextCommand\x12\x14\n" +
+	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x1d\n" +
+	"\n" +
+	"idle_since\x18\x05 \x01(\x03R\tidleSince\")\n" +
+	"\x05Claim\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"l\n" +
 	"\x06HeldUp\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -354,22 +728,30 @@ func file_reprise_journal_v1_agent_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_agent_proto_rawDescData
 }
 
-var file_reprise_journal_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_journal_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_reprise_journal_v1_agent_proto_goTypes = []any{
 	(*Heard)(nil),        // 0: reprise.journal.v1.Heard
-	(*HeldUp)(nil),       // 1: reprise.journal.v1.HeldUp
-	(*Lapse)(nil),        // 2: reprise.journal.v1.Lapse
-	(*Lapse_Opened)(nil), // 3: reprise.journal.v1.Lapse.Opened
+	(*Terms)(nil),        // 1: reprise.journal.v1.Terms
+	(*AgentQuiet)(nil),   // 2: reprise.journal.v1.AgentQuiet
+	(*AgentDrain)(nil),   // 3: reprise.journal.v1.AgentDrain
+	(*Handover)(nil),     // 4: reprise.journal.v1.Handover
+	(*HandedWindow)(nil), // 5: reprise.journal.v1.HandedWindow
+	(*Claim)(nil),        // 6: reprise.journal.v1.Claim
+	(*HeldUp)(nil),       // 7: reprise.journal.v1.HeldUp
+	(*Lapse)(nil),        // 8: reprise.journal.v1.Lapse
+	(*Lapse_Opened)(nil), // 9: reprise.journal.v1.Lapse.Opened
 }
 var file_reprise_journal_v1_agent_proto_depIdxs = []int32{
-	2, // 0: reprise.journal.v1.Heard.lapse:type_name -> reprise.journal.v1.Lapse
-	1, // 1: reprise.journal.v1.Heard.held_up:type_name -> reprise.journal.v1.HeldUp
-	3, // 2: reprise.journal.v1.Lapse.opened:type_name -> reprise.journal.v1.Lapse.Opened
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 0: reprise.journal.v1.Heard.lapse:type_name -> reprise.journal.v1.Lapse
+	7, // 1: reprise.journal.v1.Heard.held_up:type_name -> reprise.journal.v1.HeldUp
+	1, // 2: reprise.journal.v1.Heard.terms:type_name -> reprise.journal.v1.Terms
+	5, // 3: reprise.journal.v1.Handover.windows:type_name -> reprise.journal.v1.HandedWindow
+	9, // 4: reprise.journal.v1.Lapse.opened:type_name -> reprise.journal.v1.Lapse.Opened
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_agent_proto_init() }
@@ -383,7 +765,7 @@ func file_reprise_journal_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_agent_proto_rawDesc), len(file_reprise_journal_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -108,6 +108,9 @@ type Control struct {
 	//	*Control_Login
 	//	*Control_ForgetUser
 	//	*Control_FreeName
+	//	*Control_AgentQuiet
+	//	*Control_AgentDrain
+	//	*Control_Handover
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -437,6 +440,33 @@ func (x *Control) GetFreeName() string {
 	return ""
 }
 
+func (x *Control) GetAgentQuiet() *AgentQuiet {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_AgentQuiet); ok {
+			return x.AgentQuiet
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetAgentDrain() *AgentDrain {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_AgentDrain); ok {
+			return x.AgentDrain
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetHandover() *Handover {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -603,6 +633,19 @@ type Control_FreeName struct {
 	FreeName string `protobuf:"bytes,132,opt,name=free_name,json=freeName,proto3,oneof"`
 }
 
+type Control_AgentQuiet struct {
+	// These three since semantics 6.
+	AgentQuiet *AgentQuiet `protobuf:"bytes,200,opt,name=agent_quiet,json=agentQuiet,proto3,oneof"`
+}
+
+type Control_AgentDrain struct {
+	AgentDrain *AgentDrain `protobuf:"bytes,201,opt,name=agent_drain,json=agentDrain,proto3,oneof"`
+}
+
+type Control_Handover struct {
+	Handover *Handover `protobuf:"bytes,202,opt,name=handover,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -664,6 +707,12 @@ func (*Control_Login) isControl_Kind() {}
 func (*Control_ForgetUser) isControl_Kind() {}
 
 func (*Control_FreeName) isControl_Kind() {}
+
+func (*Control_AgentQuiet) isControl_Kind() {}
+
+func (*Control_AgentDrain) isControl_Kind() {}
+
+func (*Control_Handover) isControl_Kind() {}
 
 // The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
 // which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
@@ -1631,7 +1680,11 @@ type AgentStart struct {
 	Provider string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
 	Devices  []*reprisev1.Device    `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"`
 	// What an incarnation that has ended left on this machine, if anything. Since semantics 5.
-	Predecessor   *Started `protobuf:"bytes,3,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Predecessor *Started `protobuf:"bytes,3,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// Since semantics 6, like the next.
+	Terms *Terms `protobuf:"bytes,200,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Set by a standby.
+	Claim         *Claim `protobuf:"bytes,201,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1683,6 +1736,20 @@ func (x *AgentStart) GetDevices() []*reprisev1.Device {
 func (x *AgentStart) GetPredecessor() *Started {
 	if x != nil {
 		return x.Predecessor
+	}
+	return nil
+}
+
+func (x *AgentStart) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *AgentStart) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
 	}
 	return nil
 }
@@ -2882,7 +2949,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x15reprise/v1/runs.proto\x1a\x16reprise/v1/types.proto\"\xbd\r\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x15reprise/v1/runs.proto\x1a\x16reprise/v1/types.proto\"\x82\x0f\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -2921,7 +2988,12 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x05login\x18\x82\x01 \x01(\v2\x1d.reprise.journal.v1.LoginStepH\x00R\x05login\x12\"\n" +
 	"\vforget_user\x18\x83\x01 \x01(\tH\x00R\n" +
 	"forgetUser\x12\x1e\n" +
-	"\tfree_name\x18\x84\x01 \x01(\tH\x00R\bfreeName\x12\x16\n" +
+	"\tfree_name\x18\x84\x01 \x01(\tH\x00R\bfreeName\x12B\n" +
+	"\vagent_quiet\x18\xc8\x01 \x01(\v2\x1e.reprise.journal.v1.AgentQuietH\x00R\n" +
+	"agentQuiet\x12B\n" +
+	"\vagent_drain\x18\xc9\x01 \x01(\v2\x1e.reprise.journal.v1.AgentDrainH\x00R\n" +
+	"agentDrain\x12;\n" +
+	"\bhandover\x18\xca\x01 \x01(\v2\x1c.reprise.journal.v1.HandoverH\x00R\bhandover\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -3021,12 +3093,14 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0fcollected_epoch\x18\x04 \x01(\x04R\x0ecollectedEpoch\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04with\x18\x02 \x03(\tR\x04with\"\x95\x01\n" +
+	"\x04with\x18\x02 \x03(\tR\x04with\"\xf9\x01\n" +
 	"\n" +
 	"AgentStart\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12,\n" +
 	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\x12=\n" +
-	"\vpredecessor\x18\x03 \x01(\v2\x1b.reprise.journal.v1.StartedR\vpredecessor\"P\n" +
+	"\vpredecessor\x18\x03 \x01(\v2\x1b.reprise.journal.v1.StartedR\vpredecessor\x120\n" +
+	"\x05terms\x18\xc8\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\x120\n" +
+	"\x05claim\x18\xc9\x01 \x01(\v2\x19.reprise.journal.v1.ClaimR\x05claim\"P\n" +
 	"\aStarted\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
 	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\"%\n" +
@@ -3164,13 +3238,18 @@ var file_reprise_journal_v1_control_proto_goTypes = []any{
 	nil,                               // 32: reprise.journal.v1.Amendment.TagsEntry
 	(*Heard)(nil),                     // 33: reprise.journal.v1.Heard
 	(*RunnerReport)(nil),              // 34: reprise.journal.v1.RunnerReport
-	(*reprisev1.Author)(nil),          // 35: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil),         // 36: reprise.v1.JobSpec
-	(*Plan)(nil),                      // 37: reprise.journal.v1.Plan
-	(*reprisev1.AmendJobRequest)(nil), // 38: reprise.v1.AmendJobRequest
-	(*reprisev1.Device)(nil),          // 39: reprise.v1.Device
-	(reprisev1.Reason)(0),             // 40: reprise.v1.Reason
-	(reprisev1.Domain)(0),             // 41: reprise.v1.Domain
+	(*AgentQuiet)(nil),                // 35: reprise.journal.v1.AgentQuiet
+	(*AgentDrain)(nil),                // 36: reprise.journal.v1.AgentDrain
+	(*Handover)(nil),                  // 37: reprise.journal.v1.Handover
+	(*reprisev1.Author)(nil),          // 38: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil),         // 39: reprise.v1.JobSpec
+	(*Plan)(nil),                      // 40: reprise.journal.v1.Plan
+	(*reprisev1.AmendJobRequest)(nil), // 41: reprise.v1.AmendJobRequest
+	(*reprisev1.Device)(nil),          // 42: reprise.v1.Device
+	(*Terms)(nil),                     // 43: reprise.journal.v1.Terms
+	(*Claim)(nil),                     // 44: reprise.journal.v1.Claim
+	(reprisev1.Reason)(0),             // 45: reprise.v1.Reason
+	(reprisev1.Domain)(0),             // 46: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
@@ -3194,34 +3273,39 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	12, // 18: reprise.journal.v1.Control.horizon:type_name -> reprise.journal.v1.HorizonMove
 	13, // 19: reprise.journal.v1.Control.retention:type_name -> reprise.journal.v1.Retention
 	25, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
-	35, // 21: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	30, // 22: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	36, // 23: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 24: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 25: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	35, // 26: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	37, // 27: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
-	31, // 28: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	32, // 29: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
-	10, // 30: reprise.journal.v1.Amendment.cover:type_name -> reprise.journal.v1.Cover
-	38, // 31: reprise.journal.v1.Cover.change:type_name -> reprise.v1.AmendJobRequest
-	10, // 32: reprise.journal.v1.Covers.covers:type_name -> reprise.journal.v1.Cover
-	12, // 33: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
-	39, // 34: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	17, // 35: reprise.journal.v1.AgentStart.predecessor:type_name -> reprise.journal.v1.Started
-	40, // 36: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	22, // 37: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 38: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	24, // 39: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
-	23, // 40: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
-	26, // 41: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
-	41, // 42: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	40, // 43: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 21: reprise.journal.v1.Control.agent_quiet:type_name -> reprise.journal.v1.AgentQuiet
+	36, // 22: reprise.journal.v1.Control.agent_drain:type_name -> reprise.journal.v1.AgentDrain
+	37, // 23: reprise.journal.v1.Control.handover:type_name -> reprise.journal.v1.Handover
+	38, // 24: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	30, // 25: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	39, // 26: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	6,  // 27: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	8,  // 28: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	38, // 29: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	40, // 30: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
+	31, // 31: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	32, // 32: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	10, // 33: reprise.journal.v1.Amendment.cover:type_name -> reprise.journal.v1.Cover
+	41, // 34: reprise.journal.v1.Cover.change:type_name -> reprise.v1.AmendJobRequest
+	10, // 35: reprise.journal.v1.Covers.covers:type_name -> reprise.journal.v1.Cover
+	12, // 36: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
+	42, // 37: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	17, // 38: reprise.journal.v1.AgentStart.predecessor:type_name -> reprise.journal.v1.Started
+	43, // 39: reprise.journal.v1.AgentStart.terms:type_name -> reprise.journal.v1.Terms
+	44, // 40: reprise.journal.v1.AgentStart.claim:type_name -> reprise.journal.v1.Claim
+	45, // 41: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	22, // 42: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 43: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	24, // 44: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	23, // 45: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	26, // 46: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	46, // 47: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	45, // 48: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -3264,6 +3348,9 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_Login)(nil),
 		(*Control_ForgetUser)(nil),
 		(*Control_FreeName)(nil),
+		(*Control_AgentQuiet)(nil),
+		(*Control_AgentDrain)(nil),
+		(*Control_Handover)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -3003,7 +3003,9 @@ type Window struct {
 	Parts uint32 `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
 	Lanes uint32 `protobuf:"varint,8,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	// It may yet move, so no command starts in it on a schedule from over 10 ms before its start. Since semantics 3.
-	Movable       bool `protobuf:"varint,9,opt,name=movable,proto3" json:"movable,omitempty"`
+	Movable bool `protobuf:"varint,9,opt,name=movable,proto3" json:"movable,omitempty"`
+	// How far an earlier incarnation has come in it. Since semantics 6.
+	Handed        *HandedWindow `protobuf:"bytes,200,opt,name=handed,proto3" json:"handed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3101,6 +3103,13 @@ func (x *Window) GetMovable() bool {
 	return false
 }
 
+func (x *Window) GetHanded() *HandedWindow {
+	if x != nil {
+		return x.Handed
+	}
+	return nil
+}
+
 // An agent's windows: all of them, or what changed in one epoch.
 type Schedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3120,7 +3129,14 @@ type Schedule struct {
 	// The grid waits for a Heard that names this epoch or a later one. Since semantics 3.
 	Confirm uint64 `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// For how many nanoseconds after its seal this was not yet decided, by its host's clock. No hash covers it. Since semantics 6.
-	DecidedAfter  int64 `protobuf:"varint,185,opt,name=decided_after,json=decidedAfter,proto3" json:"decided_after,omitempty"`
+	DecidedAfter int64 `protobuf:"varint,185,opt,name=decided_after,json=decidedAfter,proto3" json:"decided_after,omitempty"`
+	// The grid has the incarnation's terms. Since semantics 6, like the rest.
+	Agreed bool `protobuf:"varint,200,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// Unless 0, no later seal than one of this time renews the lease.
+	QuietAt int64       `protobuf:"varint,201,opt,name=quiet_at,json=quietAt,proto3" json:"quiet_at,omitempty"`
+	Drain   *AgentDrain `protobuf:"bytes,202,opt,name=drain,proto3" json:"drain,omitempty"`
+	// When the incarnation took over windows, or 0.
+	InheritedAt   int64 `protobuf:"varint,203,opt,name=inherited_at,json=inheritedAt,proto3" json:"inherited_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3218,11 +3234,39 @@ func (x *Schedule) GetDecidedAfter() int64 {
 	return 0
 }
 
+func (x *Schedule) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
+}
+
+func (x *Schedule) GetQuietAt() int64 {
+	if x != nil {
+		return x.QuietAt
+	}
+	return 0
+}
+
+func (x *Schedule) GetDrain() *AgentDrain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *Schedule) GetInheritedAt() int64 {
+	if x != nil {
+		return x.InheritedAt
+	}
+	return 0
+}
+
 var File_reprise_journal_v1_decision_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
+	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
 	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xd9\b\n" +
 	"\aRequest\x12.\n" +
@@ -3436,7 +3480,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x04lost\x18\b \x01(\v2\x18.reprise.journal.v1.LostR\x04lost\x12/\n" +
 	"\x05abort\x18\t \x01(\v2\x19.reprise.journal.v1.AbortR\x05abort\x125\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1b.reprise.journal.v1.StartedR\astarted\"\xc8\x01\n" +
+	" \x01(\v2\x1b.reprise.journal.v1.StartedR\astarted\"\x83\x02\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3446,7 +3490,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12\x14\n" +
 	"\x05lanes\x18\b \x01(\rR\x05lanes\x12\x18\n" +
-	"\amovable\x18\t \x01(\bR\amovable\"\xb7\x02\n" +
+	"\amovable\x18\t \x01(\bR\amovable\x129\n" +
+	"\x06handed\x18\xc8\x01 \x01(\v2 .reprise.journal.v1.HandedWindowR\x06handed\"\xc7\x03\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\rR\x05agent\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -3457,7 +3502,11 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x05added\x18\x06 \x03(\v2\x1a.reprise.journal.v1.WindowR\x05added\x12\x16\n" +
 	"\x06leased\x18\a \x01(\bR\x06leased\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\x04R\aconfirm\x12$\n" +
-	"\rdecided_after\x18\xb9\x01 \x01(\x03R\fdecidedAfterB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
+	"\rdecided_after\x18\xb9\x01 \x01(\x03R\fdecidedAfter\x12\x17\n" +
+	"\x06agreed\x18\xc8\x01 \x01(\bR\x06agreed\x12\x1a\n" +
+	"\bquiet_at\x18\xc9\x01 \x01(\x03R\aquietAt\x125\n" +
+	"\x05drain\x18\xca\x01 \x01(\v2\x1e.reprise.journal.v1.AgentDrainR\x05drain\x12\"\n" +
+	"\finherited_at\x18\xcb\x01 \x01(\x03R\vinheritedAtB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
 
 var (
 	file_reprise_journal_v1_decision_proto_rawDescOnce sync.Once
@@ -3518,6 +3567,8 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Program)(nil),           // 42: reprise.journal.v1.Program
 	(*Loan)(nil),              // 43: reprise.journal.v1.Loan
 	(reprisev1.Action)(0),     // 44: reprise.v1.Action
+	(*HandedWindow)(nil),      // 45: reprise.journal.v1.HandedWindow
+	(*AgentDrain)(nil),        // 46: reprise.journal.v1.AgentDrain
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -3573,13 +3624,15 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	6,  // 50: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
 	3,  // 51: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
 	39, // 52: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
-	32, // 53: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	32, // 54: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	45, // 53: reprise.journal.v1.Window.handed:type_name -> reprise.journal.v1.HandedWindow
+	32, // 54: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	32, // 55: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	46, // 56: reprise.journal.v1.Schedule.drain:type_name -> reprise.journal.v1.AgentDrain
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3587,6 +3640,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 	if File_reprise_journal_v1_decision_proto != nil {
 		return
 	}
+	file_reprise_journal_v1_agent_proto_init()
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_decision_proto_msgTypes[1].OneofWrappers = []any{
 		(*Request_Book)(nil),

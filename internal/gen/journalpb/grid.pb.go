@@ -950,7 +950,9 @@ type GridAgent struct {
 	// When its lease ran out for want of a seal. It counts only if it is after made_good. Since semantics 3.
 	StoppedAt int64 `protobuf:"varint,9,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
 	// When the delays of its confirmations will have been forgotten. Since semantics 4.
-	SlowUntil     int64 `protobuf:"varint,10,opt,name=slow_until,json=slowUntil,proto3" json:"slow_until,omitempty"`
+	SlowUntil int64 `protobuf:"varint,10,opt,name=slow_until,json=slowUntil,proto3" json:"slow_until,omitempty"`
+	// Since semantics 6.
+	Hold          *GridHold `protobuf:"bytes,200,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1050,126 @@ func (x *GridAgent) GetSlowUntil() int64 {
 	return 0
 }
 
+func (x *GridAgent) GetHold() *GridHold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+// How an agent's incarnation holds its devices.
+type GridHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset unless it has stated them.
+	Terms *Terms `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The seal that took it for quiet, until it speaks.
+	QuietAt    int64       `protobuf:"varint,2,opt,name=quiet_at,json=quietAt,proto3" json:"quiet_at,omitempty"`
+	QuietEpoch uint64      `protobuf:"varint,3,opt,name=quiet_epoch,json=quietEpoch,proto3" json:"quiet_epoch,omitempty"`
+	Drain      *AgentDrain `protobuf:"bytes,4,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The input by which it has left, or 0, and the devices that it has handed over, in order.
+	LeftBy  uint64   `protobuf:"varint,5,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
+	Devices []string `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
+	// The windows that it has handed over, or else those that it has taken over at inherited_at, by the input inherited_from.
+	Windows       []*HandedWindow `protobuf:"bytes,7,rep,name=windows,proto3" json:"windows,omitempty"`
+	InheritedAt   int64           `protobuf:"varint,8,opt,name=inherited_at,json=inheritedAt,proto3" json:"inherited_at,omitempty"`
+	InheritedFrom uint64          `protobuf:"varint,9,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridHold) Reset() {
+	*x = GridHold{}
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridHold) ProtoMessage() {}
+
+func (x *GridHold) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridHold.ProtoReflect.Descriptor instead.
+func (*GridHold) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GridHold) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *GridHold) GetQuietAt() int64 {
+	if x != nil {
+		return x.QuietAt
+	}
+	return 0
+}
+
+func (x *GridHold) GetQuietEpoch() uint64 {
+	if x != nil {
+		return x.QuietEpoch
+	}
+	return 0
+}
+
+func (x *GridHold) GetDrain() *AgentDrain {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *GridHold) GetLeftBy() uint64 {
+	if x != nil {
+		return x.LeftBy
+	}
+	return 0
+}
+
+func (x *GridHold) GetDevices() []string {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *GridHold) GetWindows() []*HandedWindow {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+func (x *GridHold) GetInheritedAt() int64 {
+	if x != nil {
+		return x.InheritedAt
+	}
+	return 0
+}
+
+func (x *GridHold) GetInheritedFrom() uint64 {
+	if x != nil {
+		return x.InheritedFrom
+	}
+	return 0
+}
+
 type GridDevice struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1094,7 +1216,7 @@ type GridDevice struct {
 
 func (x *GridDevice) Reset() {
 	*x = GridDevice{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1228,7 @@ func (x *GridDevice) String() string {
 func (*GridDevice) ProtoMessage() {}
 
 func (x *GridDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1241,7 @@ func (x *GridDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDevice.ProtoReflect.Descriptor instead.
 func (*GridDevice) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GridDevice) GetName() string {
@@ -1316,7 +1438,7 @@ type GridClosure struct {
 
 func (x *GridClosure) Reset() {
 	*x = GridClosure{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1450,7 @@ func (x *GridClosure) String() string {
 func (*GridClosure) ProtoMessage() {}
 
 func (x *GridClosure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1463,7 @@ func (x *GridClosure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClosure.ProtoReflect.Descriptor instead.
 func (*GridClosure) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GridClosure) GetMaintenance() *Maintenance {
@@ -1372,7 +1494,7 @@ type GridDoubt struct {
 
 func (x *GridDoubt) Reset() {
 	*x = GridDoubt{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1506,7 @@ func (x *GridDoubt) String() string {
 func (*GridDoubt) ProtoMessage() {}
 
 func (x *GridDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1519,7 @@ func (x *GridDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridDoubt.ProtoReflect.Descriptor instead.
 func (*GridDoubt) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GridDoubt) GetStart() int64 {
@@ -1451,7 +1573,7 @@ type GridPastWindow struct {
 
 func (x *GridPastWindow) Reset() {
 	*x = GridPastWindow{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1585,7 @@ func (x *GridPastWindow) String() string {
 func (*GridPastWindow) ProtoMessage() {}
 
 func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1598,7 @@ func (x *GridPastWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPastWindow.ProtoReflect.Descriptor instead.
 func (*GridPastWindow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GridPastWindow) GetCell() uint64 {
@@ -1558,15 +1680,17 @@ type GridOutage struct {
 	Reached  int64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
 	Restored int64 `protobuf:"varint,4,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Every window that it stopped starts before this time.
-	Extent        int64 `protobuf:"varint,5,opt,name=extent,proto3" json:"extent,omitempty"`
-	Over          bool  `protobuf:"varint,6,opt,name=over,proto3" json:"over,omitempty"`
+	Extent int64 `protobuf:"varint,5,opt,name=extent,proto3" json:"extent,omitempty"`
+	Over   bool  `protobuf:"varint,6,opt,name=over,proto3" json:"over,omitempty"`
+	// It revokes no window, and only makes new ones wait. Since semantics 6.
+	Gentle        bool `protobuf:"varint,200,opt,name=gentle,proto3" json:"gentle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridOutage) Reset() {
 	*x = GridOutage{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1702,7 @@ func (x *GridOutage) String() string {
 func (*GridOutage) ProtoMessage() {}
 
 func (x *GridOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1715,7 @@ func (x *GridOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridOutage.ProtoReflect.Descriptor instead.
 func (*GridOutage) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridOutage) GetFault() uint64 {
@@ -1636,6 +1760,13 @@ func (x *GridOutage) GetOver() bool {
 	return false
 }
 
+func (x *GridOutage) GetGentle() bool {
+	if x != nil {
+		return x.Gentle
+	}
+	return false
+}
+
 type GridJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reprise.v1.Job, kept encoded so that saving need not encode it again.
@@ -1662,7 +1793,7 @@ type GridJob struct {
 
 func (x *GridJob) Reset() {
 	*x = GridJob{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1805,7 @@ func (x *GridJob) String() string {
 func (*GridJob) ProtoMessage() {}
 
 func (x *GridJob) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1818,7 @@ func (x *GridJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridJob.ProtoReflect.Descriptor instead.
 func (*GridJob) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GridJob) GetInfo() []byte {
@@ -1818,7 +1949,7 @@ type GridPart struct {
 
 func (x *GridPart) Reset() {
 	*x = GridPart{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1961,7 @@ func (x *GridPart) String() string {
 func (*GridPart) ProtoMessage() {}
 
 func (x *GridPart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1974,7 @@ func (x *GridPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPart.ProtoReflect.Descriptor instead.
 func (*GridPart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GridPart) GetEnded() bool {
@@ -1934,7 +2065,7 @@ type GridBill struct {
 
 func (x *GridBill) Reset() {
 	*x = GridBill{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2077,7 @@ func (x *GridBill) String() string {
 func (*GridBill) ProtoMessage() {}
 
 func (x *GridBill) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2090,7 @@ func (x *GridBill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridBill.ProtoReflect.Descriptor instead.
 func (*GridBill) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GridBill) GetId() uint64 {
@@ -2022,7 +2153,7 @@ type GridClearing struct {
 
 func (x *GridClearing) Reset() {
 	*x = GridClearing{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2165,7 @@ func (x *GridClearing) String() string {
 func (*GridClearing) ProtoMessage() {}
 
 func (x *GridClearing) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2178,7 @@ func (x *GridClearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridClearing.ProtoReflect.Descriptor instead.
 func (*GridClearing) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GridClearing) GetForfeit() bool {
@@ -2074,7 +2205,7 @@ type GridFault struct {
 
 func (x *GridFault) Reset() {
 	*x = GridFault{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2217,7 @@ func (x *GridFault) String() string {
 func (*GridFault) ProtoMessage() {}
 
 func (x *GridFault) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2230,7 @@ func (x *GridFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridFault.ProtoReflect.Descriptor instead.
 func (*GridFault) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GridFault) GetFault() *reprisev1.Fault {
@@ -2129,7 +2260,7 @@ type GridProgram struct {
 
 func (x *GridProgram) Reset() {
 	*x = GridProgram{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2272,7 @@ func (x *GridProgram) String() string {
 func (*GridProgram) ProtoMessage() {}
 
 func (x *GridProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2285,7 @@ func (x *GridProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProgram.ProtoReflect.Descriptor instead.
 func (*GridProgram) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GridProgram) GetHash() []byte {
@@ -2203,7 +2334,7 @@ type GridProject struct {
 
 func (x *GridProject) Reset() {
 	*x = GridProject{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2346,7 @@ func (x *GridProject) String() string {
 func (*GridProject) ProtoMessage() {}
 
 func (x *GridProject) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2359,7 @@ func (x *GridProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridProject.ProtoReflect.Descriptor instead.
 func (*GridProject) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GridProject) GetQuota() *Quota {
@@ -2284,7 +2415,7 @@ type GridRefund struct {
 
 func (x *GridRefund) Reset() {
 	*x = GridRefund{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2427,7 @@ func (x *GridRefund) String() string {
 func (*GridRefund) ProtoMessage() {}
 
 func (x *GridRefund) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2440,7 @@ func (x *GridRefund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridRefund.ProtoReflect.Descriptor instead.
 func (*GridRefund) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GridRefund) GetAmount() int64 {
@@ -2345,7 +2476,7 @@ type GridPressure_Owner struct {
 
 func (x *GridPressure_Owner) Reset() {
 	*x = GridPressure_Owner{}
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2488,7 @@ func (x *GridPressure_Owner) String() string {
 func (*GridPressure_Owner) ProtoMessage() {}
 
 func (x *GridPressure_Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_grid_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2529,7 @@ var File_reprise_journal_v1_grid_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\x8d\v\n" +
+	"\x1dreprise/journal/v1/grid.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a\x1freprise/journal/v1/bounds.proto\x1a reprise/journal/v1/control.proto\x1a!reprise/journal/v1/decision.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x16reprise/v1/types.proto\"\x8d\v\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2500,7 +2631,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x03 \x01(\rR\n" +
-	"millicores\"\x94\x02\n" +
+	"millicores\"\xc7\x02\n" +
 	"\tGridAgent\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1f\n" +
@@ -2515,7 +2646,19 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"stopped_at\x18\t \x01(\x03R\tstoppedAt\x12\x1d\n" +
 	"\n" +
 	"slow_until\x18\n" +
-	" \x01(\x03R\tslowUntil\"\xf5\x06\n" +
+	" \x01(\x03R\tslowUntil\x121\n" +
+	"\x04hold\x18\xc8\x01 \x01(\v2\x1c.reprise.journal.v1.GridHoldR\x04hold\"\xe6\x02\n" +
+	"\bGridHold\x12/\n" +
+	"\x05terms\x18\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\x12\x19\n" +
+	"\bquiet_at\x18\x02 \x01(\x03R\aquietAt\x12\x1f\n" +
+	"\vquiet_epoch\x18\x03 \x01(\x04R\n" +
+	"quietEpoch\x124\n" +
+	"\x05drain\x18\x04 \x01(\v2\x1e.reprise.journal.v1.AgentDrainR\x05drain\x12\x17\n" +
+	"\aleft_by\x18\x05 \x01(\x04R\x06leftBy\x12\x18\n" +
+	"\adevices\x18\x06 \x03(\tR\adevices\x12:\n" +
+	"\awindows\x18\a \x03(\v2 .reprise.journal.v1.HandedWindowR\awindows\x12!\n" +
+	"\finherited_at\x18\b \x01(\x03R\vinheritedAt\x12%\n" +
+	"\x0einherited_from\x18\t \x01(\x04R\rinheritedFrom\"\xf5\x06\n" +
 	"\n" +
 	"GridDevice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -2565,7 +2708,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\x05payer\x18\b \x01(\rR\x05payer\x12\x1a\n" +
 	"\brefunded\x18\t \x01(\fR\brefunded\x12\x1a\n" +
 	"\bunharmed\x18\n" +
-	" \x01(\bR\bunharmed\"\x9a\x01\n" +
+	" \x01(\bR\bunharmed\"\xb3\x01\n" +
 	"\n" +
 	"GridOutage\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\x04R\x05fault\x12\x14\n" +
@@ -2573,7 +2716,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\areached\x18\x03 \x01(\x03R\areached\x12\x1a\n" +
 	"\brestored\x18\x04 \x01(\x03R\brestored\x12\x16\n" +
 	"\x06extent\x18\x05 \x01(\x03R\x06extent\x12\x12\n" +
-	"\x04over\x18\x06 \x01(\bR\x04over\"\xcc\x03\n" +
+	"\x04over\x18\x06 \x01(\bR\x04over\x12\x17\n" +
+	"\x06gentle\x18\xc8\x01 \x01(\bR\x06gentle\"\xcc\x03\n" +
 	"\aGridJob\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.reprise.journal.v1.GridPartR\x05parts\x12\x14\n" +
@@ -2648,7 +2792,7 @@ func file_reprise_journal_v1_grid_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_grid_proto_rawDescData
 }
 
-var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_reprise_journal_v1_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridState)(nil),          // 0: reprise.journal.v1.GridState
 	(*GridPlan)(nil),           // 1: reprise.journal.v1.GridPlan
@@ -2659,97 +2803,105 @@ var file_reprise_journal_v1_grid_proto_goTypes = []any{
 	(*GridAdvance)(nil),        // 6: reprise.journal.v1.GridAdvance
 	(*GridPressure)(nil),       // 7: reprise.journal.v1.GridPressure
 	(*GridAgent)(nil),          // 8: reprise.journal.v1.GridAgent
-	(*GridDevice)(nil),         // 9: reprise.journal.v1.GridDevice
-	(*GridClosure)(nil),        // 10: reprise.journal.v1.GridClosure
-	(*GridDoubt)(nil),          // 11: reprise.journal.v1.GridDoubt
-	(*GridPastWindow)(nil),     // 12: reprise.journal.v1.GridPastWindow
-	(*GridOutage)(nil),         // 13: reprise.journal.v1.GridOutage
-	(*GridJob)(nil),            // 14: reprise.journal.v1.GridJob
-	(*GridPart)(nil),           // 15: reprise.journal.v1.GridPart
-	(*GridBill)(nil),           // 16: reprise.journal.v1.GridBill
-	(*GridClearing)(nil),       // 17: reprise.journal.v1.GridClearing
-	(*GridFault)(nil),          // 18: reprise.journal.v1.GridFault
-	(*GridProgram)(nil),        // 19: reprise.journal.v1.GridProgram
-	(*GridProject)(nil),        // 20: reprise.journal.v1.GridProject
-	(*GridRefund)(nil),         // 21: reprise.journal.v1.GridRefund
-	(*GridPressure_Owner)(nil), // 22: reprise.journal.v1.GridPressure.Owner
-	(*Token)(nil),              // 23: reprise.journal.v1.Token
-	(*Submit)(nil),             // 24: reprise.journal.v1.Submit
-	(*GridBounds)(nil),         // 25: reprise.journal.v1.GridBounds
-	(*Allotment)(nil),          // 26: reprise.journal.v1.Allotment
-	(*HostingRunner)(nil),      // 27: reprise.journal.v1.HostingRunner
-	(*HostedScript)(nil),       // 28: reprise.journal.v1.HostedScript
-	(*GridHorizon)(nil),        // 29: reprise.journal.v1.GridHorizon
-	(*Person)(nil),             // 30: reprise.journal.v1.Person
-	(*Program)(nil),            // 31: reprise.journal.v1.Program
-	(*Plan)(nil),               // 32: reprise.journal.v1.Plan
-	(*Book)(nil),               // 33: reprise.journal.v1.Book
-	(reprisev1.Domain)(0),      // 34: reprise.v1.Domain
-	(*Maintenance)(nil),        // 35: reprise.journal.v1.Maintenance
-	(reprisev1.JobState)(0),    // 36: reprise.v1.JobState
-	(reprisev1.Reason)(0),      // 37: reprise.v1.Reason
-	(*Idle)(nil),               // 38: reprise.journal.v1.Idle
-	(*Paused)(nil),             // 39: reprise.journal.v1.Paused
-	(*Ended)(nil),              // 40: reprise.journal.v1.Ended
-	(*reprisev1.Fault)(nil),    // 41: reprise.v1.Fault
-	(*StartRef)(nil),           // 42: reprise.journal.v1.StartRef
-	(*Quota)(nil),              // 43: reprise.journal.v1.Quota
+	(*GridHold)(nil),           // 9: reprise.journal.v1.GridHold
+	(*GridDevice)(nil),         // 10: reprise.journal.v1.GridDevice
+	(*GridClosure)(nil),        // 11: reprise.journal.v1.GridClosure
+	(*GridDoubt)(nil),          // 12: reprise.journal.v1.GridDoubt
+	(*GridPastWindow)(nil),     // 13: reprise.journal.v1.GridPastWindow
+	(*GridOutage)(nil),         // 14: reprise.journal.v1.GridOutage
+	(*GridJob)(nil),            // 15: reprise.journal.v1.GridJob
+	(*GridPart)(nil),           // 16: reprise.journal.v1.GridPart
+	(*GridBill)(nil),           // 17: reprise.journal.v1.GridBill
+	(*GridClearing)(nil),       // 18: reprise.journal.v1.GridClearing
+	(*GridFault)(nil),          // 19: reprise.journal.v1.GridFault
+	(*GridProgram)(nil),        // 20: reprise.journal.v1.GridProgram
+	(*GridProject)(nil),        // 21: reprise.journal.v1.GridProject
+	(*GridRefund)(nil),         // 22: reprise.journal.v1.GridRefund
+	(*GridPressure_Owner)(nil), // 23: reprise.journal.v1.GridPressure.Owner
+	(*Token)(nil),              // 24: reprise.journal.v1.Token
+	(*Submit)(nil),             // 25: reprise.journal.v1.Submit
+	(*GridBounds)(nil),         // 26: reprise.journal.v1.GridBounds
+	(*Allotment)(nil),          // 27: reprise.journal.v1.Allotment
+	(*HostingRunner)(nil),      // 28: reprise.journal.v1.HostingRunner
+	(*HostedScript)(nil),       // 29: reprise.journal.v1.HostedScript
+	(*GridHorizon)(nil),        // 30: reprise.journal.v1.GridHorizon
+	(*Person)(nil),             // 31: reprise.journal.v1.Person
+	(*Program)(nil),            // 32: reprise.journal.v1.Program
+	(*Plan)(nil),               // 33: reprise.journal.v1.Plan
+	(*Book)(nil),               // 34: reprise.journal.v1.Book
+	(*Terms)(nil),              // 35: reprise.journal.v1.Terms
+	(*AgentDrain)(nil),         // 36: reprise.journal.v1.AgentDrain
+	(*HandedWindow)(nil),       // 37: reprise.journal.v1.HandedWindow
+	(reprisev1.Domain)(0),      // 38: reprise.v1.Domain
+	(*Maintenance)(nil),        // 39: reprise.journal.v1.Maintenance
+	(reprisev1.JobState)(0),    // 40: reprise.v1.JobState
+	(reprisev1.Reason)(0),      // 41: reprise.v1.Reason
+	(*Idle)(nil),               // 42: reprise.journal.v1.Idle
+	(*Paused)(nil),             // 43: reprise.journal.v1.Paused
+	(*Ended)(nil),              // 44: reprise.journal.v1.Ended
+	(*reprisev1.Fault)(nil),    // 45: reprise.v1.Fault
+	(*StartRef)(nil),           // 46: reprise.journal.v1.StartRef
+	(*Quota)(nil),              // 47: reprise.journal.v1.Quota
 }
 var file_reprise_journal_v1_grid_proto_depIdxs = []int32{
 	8,  // 0: reprise.journal.v1.GridState.agents:type_name -> reprise.journal.v1.GridAgent
-	9,  // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
-	14, // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
-	18, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
-	19, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
-	23, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
-	20, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
-	24, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
-	10, // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
+	10, // 1: reprise.journal.v1.GridState.devices:type_name -> reprise.journal.v1.GridDevice
+	15, // 2: reprise.journal.v1.GridState.jobs:type_name -> reprise.journal.v1.GridJob
+	19, // 3: reprise.journal.v1.GridState.faults:type_name -> reprise.journal.v1.GridFault
+	20, // 4: reprise.journal.v1.GridState.programs:type_name -> reprise.journal.v1.GridProgram
+	24, // 5: reprise.journal.v1.GridState.tokens:type_name -> reprise.journal.v1.Token
+	21, // 6: reprise.journal.v1.GridState.projects:type_name -> reprise.journal.v1.GridProject
+	25, // 7: reprise.journal.v1.GridState.admissions:type_name -> reprise.journal.v1.Submit
+	11, // 8: reprise.journal.v1.GridState.closures:type_name -> reprise.journal.v1.GridClosure
 	7,  // 9: reprise.journal.v1.GridState.pressure:type_name -> reprise.journal.v1.GridPressure
-	25, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
-	26, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
+	26, // 10: reprise.journal.v1.GridState.bounds:type_name -> reprise.journal.v1.GridBounds
+	27, // 11: reprise.journal.v1.GridState.allotments:type_name -> reprise.journal.v1.Allotment
 	3,  // 12: reprise.journal.v1.GridState.uses:type_name -> reprise.journal.v1.GridUse
 	4,  // 13: reprise.journal.v1.GridState.runs:type_name -> reprise.journal.v1.GridRun
-	27, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
-	28, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
+	28, // 14: reprise.journal.v1.GridState.runners:type_name -> reprise.journal.v1.HostingRunner
+	29, // 15: reprise.journal.v1.GridState.scripts:type_name -> reprise.journal.v1.HostedScript
 	3,  // 16: reprise.journal.v1.GridState.core_uses:type_name -> reprise.journal.v1.GridUse
 	1,  // 17: reprise.journal.v1.GridState.plans:type_name -> reprise.journal.v1.GridPlan
 	2,  // 18: reprise.journal.v1.GridState.unheard:type_name -> reprise.journal.v1.GridUnheard
-	29, // 19: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
-	30, // 20: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
-	31, // 21: reprise.journal.v1.GridPlan.program:type_name -> reprise.journal.v1.Program
-	32, // 22: reprise.journal.v1.GridPlan.plan:type_name -> reprise.journal.v1.Plan
+	30, // 19: reprise.journal.v1.GridState.horizon:type_name -> reprise.journal.v1.GridHorizon
+	31, // 20: reprise.journal.v1.GridState.people:type_name -> reprise.journal.v1.Person
+	32, // 21: reprise.journal.v1.GridPlan.program:type_name -> reprise.journal.v1.Program
+	33, // 22: reprise.journal.v1.GridPlan.plan:type_name -> reprise.journal.v1.Plan
 	2,  // 23: reprise.journal.v1.GridPlan.unheard:type_name -> reprise.journal.v1.GridUnheard
-	33, // 24: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
-	22, // 25: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
-	22, // 26: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
-	22, // 27: reprise.journal.v1.GridPressure.full:type_name -> reprise.journal.v1.GridPressure.Owner
-	34, // 28: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
-	35, // 29: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
-	13, // 30: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
-	11, // 31: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
-	12, // 32: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
-	35, // 33: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
-	15, // 34: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
-	36, // 35: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
-	37, // 36: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
-	38, // 37: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
-	17, // 38: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
-	16, // 39: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
-	39, // 40: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
-	5,  // 41: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
-	40, // 42: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
-	41, // 43: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
-	31, // 44: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
-	42, // 45: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
-	43, // 46: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
-	21, // 47: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
-	6,  // 48: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	34, // 24: reprise.journal.v1.GridWaiter.books:type_name -> reprise.journal.v1.Book
+	23, // 25: reprise.journal.v1.GridPressure.slowed:type_name -> reprise.journal.v1.GridPressure.Owner
+	23, // 26: reprise.journal.v1.GridPressure.backlogged:type_name -> reprise.journal.v1.GridPressure.Owner
+	23, // 27: reprise.journal.v1.GridPressure.full:type_name -> reprise.journal.v1.GridPressure.Owner
+	9,  // 28: reprise.journal.v1.GridAgent.hold:type_name -> reprise.journal.v1.GridHold
+	35, // 29: reprise.journal.v1.GridHold.terms:type_name -> reprise.journal.v1.Terms
+	36, // 30: reprise.journal.v1.GridHold.drain:type_name -> reprise.journal.v1.AgentDrain
+	37, // 31: reprise.journal.v1.GridHold.windows:type_name -> reprise.journal.v1.HandedWindow
+	38, // 32: reprise.journal.v1.GridDevice.domain:type_name -> reprise.v1.Domain
+	39, // 33: reprise.journal.v1.GridDevice.maintenance:type_name -> reprise.journal.v1.Maintenance
+	14, // 34: reprise.journal.v1.GridDevice.outages:type_name -> reprise.journal.v1.GridOutage
+	12, // 35: reprise.journal.v1.GridDevice.doubt:type_name -> reprise.journal.v1.GridDoubt
+	13, // 36: reprise.journal.v1.GridDevice.past:type_name -> reprise.journal.v1.GridPastWindow
+	39, // 37: reprise.journal.v1.GridClosure.maintenance:type_name -> reprise.journal.v1.Maintenance
+	16, // 38: reprise.journal.v1.GridJob.parts:type_name -> reprise.journal.v1.GridPart
+	40, // 39: reprise.journal.v1.GridJob.verdict:type_name -> reprise.v1.JobState
+	41, // 40: reprise.journal.v1.GridJob.refusal:type_name -> reprise.v1.Reason
+	42, // 41: reprise.journal.v1.GridPart.idle:type_name -> reprise.journal.v1.Idle
+	18, // 42: reprise.journal.v1.GridPart.clearing:type_name -> reprise.journal.v1.GridClearing
+	17, // 43: reprise.journal.v1.GridPart.bills:type_name -> reprise.journal.v1.GridBill
+	43, // 44: reprise.journal.v1.GridPart.late_pauses:type_name -> reprise.journal.v1.Paused
+	5,  // 45: reprise.journal.v1.GridPart.waiters:type_name -> reprise.journal.v1.GridWaiter
+	44, // 46: reprise.journal.v1.GridClearing.ended:type_name -> reprise.journal.v1.Ended
+	45, // 47: reprise.journal.v1.GridFault.fault:type_name -> reprise.v1.Fault
+	32, // 48: reprise.journal.v1.GridProgram.program:type_name -> reprise.journal.v1.Program
+	46, // 49: reprise.journal.v1.GridProgram.brought:type_name -> reprise.journal.v1.StartRef
+	47, // 50: reprise.journal.v1.GridProject.quota:type_name -> reprise.journal.v1.Quota
+	22, // 51: reprise.journal.v1.GridProject.refunds:type_name -> reprise.journal.v1.GridRefund
+	6,  // 52: reprise.journal.v1.GridProject.advances:type_name -> reprise.journal.v1.GridAdvance
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_grid_proto_init() }
@@ -2757,6 +2909,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 	if File_reprise_journal_v1_grid_proto != nil {
 		return
 	}
+	file_reprise_journal_v1_agent_proto_init()
 	file_reprise_journal_v1_bounds_proto_init()
 	file_reprise_journal_v1_control_proto_init()
 	file_reprise_journal_v1_decision_proto_init()
@@ -2768,7 +2921,7 @@ func file_reprise_journal_v1_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_grid_proto_rawDesc), len(file_reprise_journal_v1_grid_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

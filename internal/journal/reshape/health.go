@@ -119,6 +119,9 @@ func CurrentCopies(status *reprisev1.GetClusterResponse, shard *reprisev1.ShardS
 
 // NodeProblems lists what is wrong with a node. A drained one may be stopped.
 func NodeProblems(node *reprisev1.NodeStatus) (problems []string) {
+	if problems, known := holdingProblems(node); known {
+		return problems
+	}
 	// Runners come and go, as under Slurm, and a script that lacks one says so.
 	if !node.Up && !node.Drained && roleOf(node) != model.Runner {
 		return []string{node.Node + " is down or cut off; start it, or remove it with `reprise cluster remove`"}

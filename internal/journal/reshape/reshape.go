@@ -174,7 +174,7 @@ func (p *plan) drain(drain *reprisev1.DrainNode) error {
 			p.await("%s still runs %d scripts", id, node.Scripts)
 		}
 	default:
-		return fmt.Errorf("%s runs devices, which cannot move; keep bookings off them with `reprise maintenance`", id)
+		return fmt.Errorf("%s is drained through the grid, and not the topology", id)
 	}
 	if !slices.Contains(p.next.Drained, uint32(id)) {
 		p.next.Drained = append(p.next.Drained, uint32(id))

@@ -127,6 +127,10 @@ func (r *run) exercise(ctx context.Context) error {
 		trials.Loss{Dir: r.cluster.Resolve("recovery"), Binary: r.Binary}.Try(ctx, r.recorder)
 		trials.Loss{Dir: r.cluster.Resolve("restore"), Binary: r.Binary, Restore: true}.Try(ctx, r.recorder)
 	}
+	if r.Standby && r.Cluster == "" {
+		r.say("an agent and its standby")
+		(&trials.Standby{Dir: r.cluster.Resolve("standby"), Binary: r.Binary}).Try(ctx, r.recorder)
+	}
 	t.Complete = ctx.Err() == nil
 	r.checkSize()
 	return ctx.Err()

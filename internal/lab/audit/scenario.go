@@ -25,6 +25,8 @@ type Scenario struct {
 	Flood int
 	// LoseMajority adds small clusters of their own, which lose journal nodes for good, and are recovered or restored.
 	LoseMajority bool
+	// Standby adds a cluster of its own, whose agent has a standby, and is drained, stalled, cut off and killed.
+	Standby bool
 	// Crowd gives the workers little memory, and has jobs outgrow them while one is killed and one drained.
 	Crowd bool
 	// Revoked and Records are what the largest fault must reach, for the run to be of its stated size.
@@ -78,6 +80,7 @@ func Scenarios() []Scenario {
 			Name: "telemetry", Size: telemetry, Hold: 4 * time.Second, MemoryMiB: 1024,
 			Faults: []string{"stall-telemetry", "wipe:worker", "full-telemetry", "wipe-workers"},
 		},
+		{Name: "agents", Size: ordinary, Standby: true, Hold: 8 * time.Second, MemoryMiB: 1024, Faults: []string{"isolate:agent", "pause:agent", "isolate:provider"}},
 		{Name: "memory", Size: ordinary, Hold: 4 * time.Second, Crowd: true, MemoryMiB: 2048},
 		{Name: "hostile", Size: ordinary, Hostile: trials.Programs, Flood: 50_000, MemoryMiB: 2048},
 	}

@@ -62,6 +62,12 @@ type driver struct {
 	open, suspended map[int]*agent.Window
 	outOfNews       func() bool
 
+	// machine is set if the agent has several. deaf stands for a bug that keeps devices after their release.
+	machine *machine
+	deaf    bool
+	// endsAt has the long commands that are running.
+	endsAt map[*agent.Command]model.Time
+
 	nextPoll model.Time
 	commands []*agent.Command
 	unsaved  map[*agent.Window][]int64
@@ -79,7 +85,7 @@ func (w *world) newAgent(env actor.Env, provider int) *agent.Agent {
 func newDriver(w *world, provider int, r *rand.Rand) *driver {
 	if w.devices.incarnations == nil {
 		w.devices.incarnations, w.devices.namedAt = map[int]int{}, map[uint64]int64{}
-		w.tamper = append(w.tamper, w.devices.noteIncarnation)
+		w.tamper = append(w.tamper, w.devices.noteIncarnation, w.devices.noteHandover)
 	}
 	w.devices.incarnations[provider]++
 	heard := &w.heard[provider]
@@ -87,6 +93,7 @@ func newDriver(w *world, provider int, r *rand.Rand) *driver {
 	return &driver{
 		world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{},
 		incarnation: w.devices.incarnations[provider], open: map[int]*agent.Window{}, suspended: map[int]*agent.Window{},
+		endsAt: map[*agent.Command]model.Time{},
 	}
 }
 
@@ -99,6 +106,7 @@ func (d *driver) Describe() (provider string, devices []*reprisev1.Device) {
 
 func (d *driver) Acquire(now model.Time, window *agent.Window) {
 	d.world.checkPunctual(now)
+	d.checkUnrivalled(window.Device)
 	if resumed := d.suspended[window.Device] == window && now < window.End; !resumed {
 		d.world.noteOpened(window)
 	}
@@ -108,7 +116,9 @@ func (d *driver) Acquire(now model.Time, window *agent.Window) {
 }
 
 func (d *driver) Release(_ model.Time, window *agent.Window) {
-	delete(d.open, window.Device)
+	if !d.deaf {
+		delete(d.open, window.Device)
+	}
 	if d.outOfNews() {
 		d.suspended[window.Device] = window
 	}
@@ -126,7 +136,13 @@ func (*driver) Control(model.Time, *reprisev1.ControlDeviceRequest) error {
 
 func (d *driver) Start(now model.Time, command *agent.Command) {
 	d.world.noteStarted(now, command)
+	d.checkUnrivalled(command.Window.Device)
 	d.commands = append(d.commands, command)
+	if command.Payload.GetJson() == longCommand {
+		d.endsAt[command] = now + longCommandFor
+	} else if d.machine != nil && !d.world.calm && d.rand.IntN(8) == 0 {
+		d.endsAt[command] = now + model.Time(d.rand.Int64N(int64(time.Second)))
+	}
 }
 
 func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
@@ -139,13 +155,20 @@ func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 	commands := d.commands
 	d.commands = nil
 	for _, command := range commands {
+		if now < d.endsAt[command] {
+			d.commands = append(d.commands, command)
+			continue
+		}
+		delete(d.endsAt, command)
 		report.Answer(command, &agent.Result{At: now, Flags: model.FlagLast, Payload: []byte("outcome!")})
 	}
 	if len(d.down) > 0 && (now >= d.upAt || d.world.healed) {
 		report.Up(d.down)
 		d.down = nil
 	}
-	if d.world.healed {
+	if d.world.healed && len(d.commands) > 0 {
+		return agent.Progress{Through: now, Next: d.nextPoll}
+	} else if d.world.healed {
 		return agent.Progress{Through: now}
 	}
 	if len(d.down) == 0 {

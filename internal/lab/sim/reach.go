@@ -6,8 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -16,7 +16,7 @@ func (w *world) cutsOneSide() bool { return w.seed%29 == 17 && !w.reshapes() }
 // cutOneSideForGood parts one journal node from the workers, the agents or both. It is the
 // run's only fault and is never mended, so the cluster must get round it to finish.
 func (w *world) cutOneSideForGood() {
-	w.calm, w.linger = true, gridhost.SilenceLimit
+	w.calm, w.linger = true, time.Duration(grid.LongSilence)
 	node, sends, hears := pick(w.rand, w.journals...).ID(), false, false
 	switch w.rand.IntN(3) {
 	case 1:

@@ -124,6 +124,7 @@ func (w *world) run() (result Result) {
 	w.start()
 	w.scheduleFaults()
 	w.scheduleTwins()
+	w.scheduleMishaps()
 	w.scheduleBurst()
 	w.net.Run(faultsFor)
 	if w.heal(); w.grows() {

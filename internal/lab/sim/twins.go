@@ -15,7 +15,7 @@ const (
 
 // scheduleTwins starts each agent again while its first process lives, in some seeds.
 func (w *world) scheduleTwins() {
-	if w.calm || w.seed%twinsEvery != 1 || w.cutsOneSide() || w.losesAMachine() {
+	if w.calm || w.seed%twinsEvery != 1 || w.cutsOneSide() || w.losesAMachine() || w.hasRivals() {
 		return
 	}
 	for provider := range w.agents {

@@ -50,6 +50,9 @@ type world struct {
 	journals []*journalMachine
 	workers  []*simnet.Node
 	agents   []*simnet.Node
+	// rivals are the machines of the first agent, if it has several. rivalled has it so whatever the seed.
+	rivals   *rivals
+	rivalled bool
 	// managers has each worker's latest.
 	managers map[model.NodeID]*worker.Manager
 	// forgetful are the minority of journal nodes whose disks may lose confirmed writes.
@@ -191,7 +194,11 @@ func (w *world) start() {
 	}
 	for i := range providers {
 		w.agents = append(w.agents, w.net.Add(model.NodeOf(model.Agent, i+1), func(n *simnet.Node) {
-			n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return w.newAgent(env, i) })
+			if i == 0 && w.hasRivals() {
+				n.Spawn(actor.PortMain, w.startRivals)
+			} else {
+				n.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return w.newAgent(env, i) })
+			}
 		}))
 	}
 	w.client = &client{world: w}

@@ -141,7 +141,8 @@ func (e *exchange) learn(topology *journalpb.Topology) {
 }
 
 func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
-	reply := &meshpb.StatusNoted{Removed: e.Members.Removed(from.Node)}
+	node, standsBy := from.Node.StandsBy()
+	reply := &meshpb.StatusNoted{Removed: e.Members.Removed(node)}
 	if topology := e.Members.Topology(); !reply.Removed && status.TopologyVersion < topology.Version {
 		reply.Topology = topology
 	}
@@ -151,6 +152,8 @@ func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
 	e.env.Send(from, reply)
 	_, known := e.heard[from.Node]
 	switch {
+	case standsBy:
+		return // The grid's host lists those.
 	case from.Node.Role() == model.Journal:
 		e.heard[from.Node] = heard{at: e.env.Uptime()}
 	case proto.Size(status) <= maxStatusBytes:

@@ -6,6 +6,7 @@ package monitor
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -149,6 +150,7 @@ func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 		marks = m.Probe(ctx, status)
 	} else if m.Mesh.ID().Role() == model.Agent {
 		marks = m.probeAgent(ctx)
+		status.Machine, _ = os.Hostname() // It is only shown.
 	}
 	for _, problem := range m.board.Problems(time.Since(m.started), marks...) {
 		status.Problems = append(status.Problems, status.Node+": "+problem)

@@ -11,3 +11,6 @@ var SpokenProtocols = []string{MeshProtocol, PreviousMeshProtocol}
 
 // meshProtocols adds the earlier ones. A handshake under those serves only to learn whom this node refuses.
 var meshProtocols = []string{MeshProtocol, PreviousMeshProtocol, "reprise-mesh/2", "reprise-mesh/1"}
+
+// StandbyProtocol is MeshProtocol for an agent's standby, whose link must not replace the agent's.
+const StandbyProtocol = "reprise-standby/4"

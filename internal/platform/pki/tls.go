@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -181,6 +182,7 @@ func (c *Credentials) MeshServer() *tls.Config {
 		if rand.IntN(2) == 0 {
 			config.NextProtos = SpokenProtocols
 		}
+		config.NextProtos = slices.Concat(config.NextProtos, []string{StandbyProtocol})
 		return config
 	})
 }

@@ -186,12 +186,25 @@ class Device(ABC):
         """Is given that, in the isolated process."""
 
 
-def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] = "reprise.toml") -> None:
+def serve(
+    devices: Iterable[Device],
+    node: str,
+    cluster: str | os.PathLike[str] = "reprise.toml",
+    *,
+    standby: bool = False,
+    stops_within: float | None = None,
+) -> None:
     """Serves as the agent ``node``, until it is stopped or removed. Raises RepriseError if it fails.
 
     It needs the ``reprise`` command on the PATH, whose log goes to standard error. If either process dies, both stop.
     On Ctrl-C or SIGTERM, running commands have three seconds to finish, unless you handle that signal yourself.
+
+    With ``standby``, it calls no device until the process that has them dies or hands over. ``stops_within`` is for how
+    many seconds the equipment may go on after a command is cancelled or this process dies, 5 by default. A successor
+    waits for that, so if a command cannot be stopped, give the length of the longest.
     """
+    if stops_within is not None and not 0 < stops_within < 1e9:
+        raise ValueError(f"stops_within must be a positive number of seconds, not {stops_within}")
     if not (binary := shutil.which("reprise")):
         raise RepriseError("serving devices needs the reprise command on the PATH")
     devices = list(devices)
@@ -203,6 +216,8 @@ def serve(devices: Iterable[Device], node: str, cluster: str | os.PathLike[str] 
                 stack.callback(apart[device.name].close)
         stack.enter_context(_exit_if_frozen())
         command = [binary, "agent", node, f"--cluster={os.fspath(cluster)}"]
+        command += ["--standby"] if standby else []
+        command += [f"--stops-within={stops_within:.9f}s"] if stops_within else []
         agent = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert agent.stdin is not None and agent.stdout is not None
         try:

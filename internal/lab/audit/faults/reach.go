@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/exec/gridhost"
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 )
@@ -19,7 +19,7 @@ func cutFrom(role model.Role) nodeScript {
 		defer s.Injector.CutFrom(id, role)()
 		recorder, until := s.Load.Recorder, time.Now().Add(s.Hold)
 		if role == model.Agent {
-			until = until.Add(gridhost.SilenceLimit)
+			until = until.Add(time.Duration(grid.LongSilence))
 		}
 		var down error
 		for down == nil && time.Now().Before(until) && load.Sleep(ctx, takesEffect) {

@@ -47,6 +47,7 @@ type link struct {
 	socket   *socket
 	tls      *tls.Conn
 	dialled  bool
+	standsBy bool // this node does
 	began    time.Time
 	wake     chan struct{}
 	ctx      context.Context
@@ -65,7 +66,7 @@ type link struct {
 
 // establish shakes hands, and starts the link's goroutines. It takes over conn.
 func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, dialled bool) error {
-	l := &link{socket: &socket{Conn: conn}, dialled: dialled, wake: make(chan struct{}, 1)}
+	l := &link{socket: &socket{Conn: conn}, dialled: dialled, standsBy: n.config.Standby, wake: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancelCause(n.ctx)
 	context.AfterFunc(l.ctx, func() { conn.Close() })
 	l.tls = side(l.socket, config)
@@ -75,7 +76,11 @@ func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Co
 	}
 	l.socket.in, l.socket.gathering = bufio.NewReaderSize(readerOf(conn), readBuffer), true
 	l.peer, l.began = n.peer(l.identity.Node), time.Now()
-	if err := l.checkProtocol(); err != nil {
+	err := l.checkProtocol()
+	if l.isStandbys() {
+		l.peer, err = n.seat(l.identity.Node)
+	}
+	if err != nil {
 		l.stop(err)
 		return err
 	}
@@ -92,7 +97,7 @@ func (n *Node) establish(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Co
 	n.launch(func() { l.stop(l.write()) })
 	n.launch(func() {
 		l.stop(l.read())
-		if l.peer.release(l) {
+		if l.peer.release(l) && !l.isStandbys() {
 			n.tellClosed(l.peer.id)
 		}
 		if cause := context.Cause(l.ctx); !errors.Is(cause, errReplaced) && !errors.Is(cause, io.EOF) {
@@ -108,7 +113,9 @@ func (l *link) shakeHands() (err error) {
 	}
 	if err = l.tls.Handshake(); err != nil {
 		// Neither side's error for this has a type of its own.
-		if strings.Contains(err.Error(), "application protocol") {
+		if refused := strings.Contains(err.Error(), "application protocol"); refused && l.standsBy {
+			return fmt.Errorf("the peer runs an earlier release, which knows no standbys; upgrade it, and run `reprise cluster finalize`: %w", err)
+		} else if refused {
 			return fmt.Errorf("the peer does not speak %s; upgrade the older of the two nodes: %w", pki.MeshProtocol, err)
 		}
 		return err
@@ -181,7 +188,7 @@ func (l *link) admit(f wire.Frame, introduction proto.Message) (err error) {
 }
 
 func (l *link) read() error {
-	n, from := l.peer.node, l.identity.Node
+	n, from := l.peer.node, l.peer.id
 	if from == n.id {
 		return errors.New("another process has this node's certificate")
 	}
@@ -202,6 +209,9 @@ func (l *link) read() error {
 		if f.To == 0 {
 			introduction = f.Message
 			continue // No actor is there.
+		}
+		if l.isStandbys() && !standbyReaches(f.To) {
+			continue
 		}
 		n.framesReceived.Add(1)
 		n.bytesReceived.Add(uint64(wire.HeaderSize + f.Size))

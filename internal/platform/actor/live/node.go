@@ -50,6 +50,8 @@ type Config struct {
 	AllowPrevious func(from model.NodeID, msg proto.Message) error
 	// Introducer, if set, decides whether two nodes that trust each other's certificates may talk.
 	Introducer Introducer
+	// Standby has an agent's links lie beside those of another process with its certificate.
+	Standby bool
 	// Skew, if set, is added to the wall clock that actors see, to rehearse a wrong one.
 	Skew func() time.Duration
 	// Log defaults to slog.Default.

@@ -15,6 +15,9 @@ const outdatedFor = 10 * time.Second
 // checkProtocol refuses a peer from before the last release, once its certificate has named it.
 func (l *link) checkProtocol() error {
 	n, peer := l.peer.node, l.identity.Node
+	if l.state.NegotiatedProtocol == pki.StandbyProtocol {
+		return nil
+	}
 	if slices.Contains(pki.SpokenProtocols, l.state.NegotiatedProtocol) {
 		n.outdated.Delete(peer)
 		return nil

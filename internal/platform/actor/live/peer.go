@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 const (
@@ -186,7 +187,11 @@ func (p *peer) connect() error {
 	if err != nil {
 		return err
 	}
-	return n.establish(conn, tls.Client, n.config.TLS.MeshClient(p.id), true)
+	config := n.config.TLS.MeshClient(p.id)
+	if n.config.Standby {
+		config.NextProtos = []string{pki.StandbyProtocol}
+	}
+	return n.establish(conn, tls.Client, config, true)
 }
 
 // adopt makes a link the one in use, and reports false if the present one is better.

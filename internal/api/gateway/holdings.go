@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// addHoldings asks the grid beside the control lane's leader who has each agent's devices. Without an answer, it adds nothing.
+func (g *Gateway) addHoldings(ctx context.Context, status *reprisev1.GetClusterResponse, topology *journalpb.Topology) {
+	leader, err := model.ParseNode(status.Lanes[model.ControlLane].Leader)
+	if err != nil || !rules.InForce(topology).HandsOverWindows() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusWait/2)
+	defer cancel()
+	answer, _ := g.node.Call(ctx, actor.Addr{Node: leader, Port: actor.PortGrid}, &meshpb.GetHoldings{})
+	holdings, answered := answer.(*meshpb.Holdings)
+	for _, node := range status.Nodes {
+		if id, _ := model.ParseNode(node.Node); answered && id.Role() == model.Agent {
+			if node.Holding = holdings.ByAgent[uint32(id)]; node.Holding == nil {
+				node.Holding = new(reprisev1.Holding)
+			}
+		}
+	}
+}
+
+// stepAgent is stepTopology for a request that names an agent. A drain is of one process, and not of a name, so it changes no topology.
+func (g *Gateway) stepAgent(ctx context.Context, current *journalpb.Topology, drain *reshape.AgentDrain, status *reprisev1.GetClusterResponse) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
+	ask, pending, err := drain.Step(current, status)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	if ask != nil {
+		err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: ask}})
+	}
+	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, err)
+}

@@ -1,0 +1,6 @@
+package rules
+
+// HandsOverWindows says that an agent which goes unheard has its lease stopped, and its devices count as down only once it must have let go
+// of them; that it may keep them through a stall of its link; and that it can pass its windows to a successor.
+// Before, five seconds of silence revoked them, as did every new start.
+func (s Set) HandsOverWindows() bool { return s.Version() >= 6 }

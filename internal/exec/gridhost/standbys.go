@@ -1,0 +1,97 @@
+package gridhost
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
+)
+
+// Nothing here bears on safety. The grid judges each claim itself, and keeps a successor waiting for as long as it must.
+
+const (
+	// standbyLease is how long a standby counts without a renewal.
+	standbyLease = 1500 * time.Millisecond
+	// freshFor is how long a former holder may take to come back as a standby.
+	freshFor = model.Time(3 * time.Second)
+	// maxStandbyBytes bounds what a standby can make a journal node keep.
+	maxStandbyBytes = 1 << 10
+)
+
+type standby struct {
+	*meshpb.StandBy
+	expires time.Duration
+}
+
+// standbysOf returns those that are heard, in the order of their seats.
+func (h *Host) standbysOf(node model.NodeID) (heard []standby) {
+	all := h.agent(node).standbys
+	for _, seat := range slices.Sorted(maps.Keys(all)) {
+		if h.env.Uptime() < all[seat].expires {
+			heard = append(heard, all[seat])
+		}
+	}
+	return heard
+}
+
+func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
+	node, standsBy := from.Node.StandsBy()
+	if !standsBy || proto.Size(m) > maxStandbyBytes || h.unvouched {
+		return
+	}
+	if !h.grid.Rules().HandsOverWindows() {
+		h.env.Send(from, &meshpb.Holder{TooEarly: true})
+		return
+	}
+	a, now := h.agent(node), h.env.Uptime()
+	if a.standbys == nil {
+		a.standbys = map[model.NodeID]standby{}
+	}
+	if a.standbys[from.Node] = (standby{m, now + standbyLease}); !h.leading() {
+		return
+	}
+	holder := h.grid.Agent(node)
+	if m.Demands == holder.Incarnation && holder.State == reprisev1.Holding_STATE_HOLDING {
+		h.offer(&journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: &journalpb.AgentDrain{
+			Incarnation: holder.Incarnation, Lasts: int64(h.grid.Silence()), ForSuccessor: true,
+		}}})
+	}
+	h.env.Send(from, &meshpb.Holder{
+		Incarnation: holder.Incarnation, Vacant: h.vacantFor(m, holder), Outdated: holder.State == reprisev1.Holding_STATE_OUTDATED,
+		SilentFor: int64(now - a.heardAt()),
+	})
+}
+
+// vacantFor prefers a process that has asked for the devices, and passes over the one that an operator has just drained.
+func (h *Host) vacantFor(m *meshpb.StandBy, holder grid.Agent) bool {
+	switch holder.State {
+	case reprisev1.Holding_STATE_UNSPECIFIED, reprisev1.Holding_STATE_SILENT:
+		return true
+	case reprisev1.Holding_STATE_HANDED_OVER:
+		demands := func(s standby) bool { return s.Demands == holder.Incarnation }
+		drained := m.Was == holder.Incarnation && holder.Drain != nil && !holder.Drain.ForSuccessor
+		return m.Demands == holder.Incarnation || !drained && !slices.ContainsFunc(h.standbysOf(holder.Node), demands)
+	default:
+		return false
+	}
+}
+
+func (h *Host) holdings() *meshpb.Holdings {
+	all := &meshpb.Holdings{ByAgent: map[uint32]*reprisev1.Holding{}}
+	for _, a := range h.grid.Agents() {
+		holding := &reprisev1.Holding{State: a.State, Incarnation: a.Incarnation, Fresh: a.InheritedAt != 0 && h.seal.Time < a.InheritedAt+freshFor}
+		for _, s := range h.standbysOf(a.Node) {
+			holding.Standbys = append(holding.Standbys, s.Standby)
+		}
+		all.ByAgent[uint32(a.Node)] = holding
+	}
+	return all
+}

@@ -44,11 +44,15 @@ send a command until it has an outcome, so they send exactly those that have not
 - **A start without `--standby` asks a live holder to drain.** As an eviction, the restart of a drained machine would have killed the work that its standby had just taken over.
 - **SIGTERM still gives commands 3 s,** since service managers kill soon after. A device that is still busy is left out of the handover, and fares as in a crash.
 
+`may-stop` first said yes, with a warning, for an agent that cannot drain. Scripts read no warnings, so it now waits until that agent has no window open.
+
 ## Commands that outlive their agent
 
 No grid can know whether a dead agent's equipment is still at work. Waiting for the window's end is always safe, but costs an hour's booking for a command of 10 ms, and any window that was granted
-just after the death. Guessing from earlier commands' lengths is no proof. So the provider states `stops_within`. Its default in the kits is the 5 s that `Run` has always had to return, and a value past the
-window's length gives the strict rule. Simulated devices end with their process, and state 0.
+just after the death. Guessing from earlier commands' lengths is no proof. So the provider states `stops_within`. Simulated devices end with their process, and state 0.
+
+The first default was the 5 s that `Run` has always had to return. That would have let a standby, with nobody watching, drive equipment that cannot be stopped. So where a provider has said nothing, a standby waits for the end of each window that
+the lost holder had, or that was given up without its confirming that. An idle device has none. A start without `--standby` keeps the 5 s of earlier releases, or each crash would idle a device for hours. No wait covers equipment that goes on past its window.
 
 An agent that wakes from a pause used to spare its commands for up to 4 s more. It no longer does, since a standby may have the device. One that stays frozen is [a limit](limits.md#a-frozen-agent).
 

@@ -20,9 +20,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 )
 
-// DefaultStopsWithin is as long as Run may take to return.
-const DefaultStopsWithin = stopPatience
-
 // Config says which agent to be.
 type Config struct {
 	// Cluster is the path of the cluster's reprise.toml, which names the folder of credentials.
@@ -33,7 +30,7 @@ type Config struct {
 	// Until then neither Run nor Check is called. Without it, such a process is asked to hand over.
 	Standby bool
 	// StopsWithin is how long the equipment may go on after Run's context ends, or this process dies. A successor waits for that, but never
-	// past the window's end. If a command cannot be stopped, give the length of the longest. 0 stands for DefaultStopsWithin.
+	// past the window's end. With 0, a standby waits for that end, and a start without Standby for five seconds.
 	StopsWithin time.Duration
 	// Release names the provider's build in `reprise cluster`.
 	Release string
@@ -97,7 +94,8 @@ func Serve(ctx context.Context, c Config, devices ...Device) error {
 		c.Log = node.NewLog(os.Stderr, id)
 	}
 	return node.Run(ctx, node.Options{
-		Cluster: cluster, ID: id, Release: c.Release, Log: c.Log, Standby: c.Standby, StopsWithin: cmp.Or(c.StopsWithin, DefaultStopsWithin),
+		Cluster: cluster, ID: id, Release: c.Release, Log: c.Log, Standby: c.Standby,
+		StopsWithin: cmp.Or(c.StopsWithin, stopPatience), MayNotStop: c.StopsWithin == 0,
 		Driver: func(provider string) (agent.Driver, error) { return newDriver(ctx, provider, devices, c.Log) },
 	})
 }

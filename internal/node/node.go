@@ -60,6 +60,8 @@ type Options struct {
 	// Standby has an agent leave its devices to any other process that has them. StopsWithin is as in an agent.Start.
 	Standby     bool
 	StopsWithin time.Duration
+	// MayNotStop says that StopsWithin is only assumed, so a standby waits for the end of the windows that a lost holder had.
+	MayNotStop bool
 	// Runner is what a runner offers. A zero field takes its default.
 	Runner runner.Settings
 	// Release names the build.

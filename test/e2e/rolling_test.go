@@ -153,6 +153,8 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	goesOnPromptly("through the switch")
 
 	u.json("reservations", "--device", "alpha/q0").is("reservations.#", 1, "reservations.0.id", windows)
+	u.fails("cannot drain", "cluster", "drain", "agent-1")
+	u.fails("alpha/q0 has a window until", "cluster", "may-stop", "agent-1", "--timeout", "3s")
 	u.ok("send", holder, "0")
 	u.json("status", holder, "--wait").is("state", "succeeded")
 	u.books("beta/q1", 600)
@@ -224,6 +226,7 @@ func TestNodesThatAreDownOrGoBackCannotHarmTheSwitch(t *testing.T) {
 	u.change("wait")
 	u.eventually("the spare serves again", func() bool { return u.submitsThrough(3) == nil })
 	u.json("send", counter, "2", "--reply").is("reply", 7)
+	u.fails("cannot have a standby", "node", "agent-1", "--standby", "--cluster", cluster.Path(), "--data", t.TempDir())
 	u.json("status", u.books("alpha/q0", 2), "--wait").is("result", true)
 	u.json("replay").replayed()
 }

@@ -2,8 +2,12 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -39,8 +43,32 @@ func (g *Gateway) stepAgent(ctx context.Context, current *journalpb.Topology, dr
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	if ask != nil {
+	if agent, needs := drain.NeedsAGap(status); needs {
+		pending, err = g.openWindowOf(ctx, agent)
+	} else if ask != nil {
 		err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: ask}})
 	}
 	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, err)
+}
+
+// openWindowOf describes one that a restart of an agent would revoke, or returns "".
+func (g *Gateway) openWindowOf(ctx context.Context, agent model.NodeID) (string, error) {
+	const restartTakes = 3 * time.Second
+	agents, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Agents{Agents: true}})
+	provider := agents.GetAgents()[uint32(agent)]
+	if provider == "" {
+		return "", err
+	}
+	_, now := g.uplink.Jobs.Seal()
+	soon := &reprisev1.ListReservationsRequest{Device: provider, Limit: math.MaxUint32, Until: timestamppb.New(time.Unix(0, int64(now)).Add(restartTakes))}
+	if now == 0 {
+		return "the grid has yet to say which windows are open", nil
+	}
+	windows, err := g.query(ctx, &journalpb.Query{Kind: &journalpb.Query_Reservations{Reservations: soon}})
+	for _, w := range windows.GetReservations() {
+		if w.State == "granted" {
+			return fmt.Sprintf("%s cannot drain, and %s has a window until %s; keep new ones off with `reprise maintenance`", agent, w.Device, w.End.AsTime().Format(time.RFC3339)), nil
+		}
+	}
+	return "", err
 }

@@ -36,7 +36,7 @@ func describeStandby(standby *reprisev1.Standby) string {
 	return "standby"
 }
 
-// stopNote says, of an agent that may be stopped, which of its processes is meant, or what its stop will cost.
+// stopNote says, of an agent that may be stopped, which of its processes is meant, or that it must be stopped at once.
 func stopNote(ctx context.Context, cluster operator.Cluster, name string) string {
 	id, _ := model.ParseNode(name)
 	if id.Role() != model.Agent {
@@ -45,8 +45,8 @@ func stopNote(ctx context.Context, cluster operator.Cluster, name string) string
 	status, err := cluster.Status(ctx)
 	if err != nil {
 		return ""
-	} else if why := reshape.CannotDrain(status, id); why != nil {
-		return fmt.Sprintf(" That revokes its open windows: %v.", why)
+	} else if reshape.CannotDrain(status, id) != nil {
+		return " It has no window open now, but cannot drain, so stop it at once."
 	}
 	standbys := reshape.HoldingOf(status, id).GetStandbys()
 	if at := slices.IndexFunc(standbys, (*reprisev1.Standby).GetDrained); at >= 0 {

@@ -25,7 +25,7 @@ func newMayStopCommand() *cobra.Command {
 		Long: "Wait until each of its lanes would keep a majority that is current and holds its checkpoints, none of them is moving,\n" +
 			"and each of its shards would keep two copies that have finished a new epoch. The node or zone then has a lease, which\n" +
 			"ends once it has restarted and caught up. Meanwhile it is not replaced, and no node that stands in for it gets a lease.\n" +
-			"An agent is drained, unless one of its processes is already.",
+			"An agent is drained, unless one of its processes is already. One that cannot drain must have no window open.",
 		Example: "  reprise cluster may-stop journal-2 && ssh j2 sudo systemctl restart reprise@journal-2\n  reprise cluster may-stop --zone rack-2 --for 4h",
 		Args:    cobra.MaximumNArgs(1),
 	}

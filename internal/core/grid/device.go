@@ -38,6 +38,8 @@ type device struct {
 	lookAt model.Time
 	left   spans.Span
 	doubt  doubt
+	// abandonedUntil is the end of the windows that were given up while its agent may have been at work in them, until that confirms.
+	abandonedUntil model.Time
 	// Its agent may use windows that have left their places until vacatedUntil, and an earlier incarnation any until closedUntil.
 	vacatedUntil, closedUntil model.Time
 	// past has the windows that ended last, in order.

@@ -81,6 +81,26 @@ func (h *hold) stopsWithin() model.Time {
 	return min(max(model.Time(h.terms.GetStopsWithin()), 0), longestStop)
 }
 
+// abandon notes a window in which equipment that cannot be stopped may be at work.
+func (g *Grid) abandon(r *reservation) {
+	if d := r.device; d.agent.terms != nil && g.usableUntil(r) != 0 {
+		d.abandonedUntil = max(d.abandonedUntil, r.End)
+	}
+}
+
+// outwaitWindows closes each device to the end of every window in which the last incarnation may have begun a command, if a standby asks for that.
+func (g *Grid) outwaitWindows(a *agent, claim *journalpb.Claim) {
+	for _, d := range a.devices {
+		if claim.GetOutwaitsWindows() && !d.handedOver() {
+			for _, r := range d.appendStarting(nil, 0, g.announced) {
+				g.abandon(r)
+			}
+			d.closedUntil = max(d.closedUntil, d.abandonedUntil)
+		}
+		d.abandonedUntil = 0
+	}
+}
+
 func (d *device) handedOver() bool {
 	_, found := slices.BinarySearch(d.agent.handed, d.name)
 	return found

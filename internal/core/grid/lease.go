@@ -79,6 +79,9 @@ func (g *Grid) usableUntil(r *reservation) model.Time {
 // vacate comes before a window leaves its place.
 func (g *Grid) vacate(r *reservation) {
 	r.device.vacatedUntil = max(r.device.vacatedUntil, g.usableUntil(r))
+	if r.device.agent.quietAt != 0 {
+		g.abandon(r)
+	}
 }
 
 // outwait closes the devices of an incarnation that is being replaced, for as long as it may use them. One whose process is known to have ended has let go.
@@ -129,6 +132,7 @@ func (g *Grid) castDoubt(r *reservation) {
 	if !r.unanswered || span.Length() == 0 {
 		return
 	}
+	g.abandon(r)
 	job := r.part.job.id
 	if d.doubt.End > g.now() {
 		if d.doubt.job != job {
@@ -170,6 +174,9 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 	for _, d := range a.devices {
 		if d.doubt.epoch != 0 && epoch >= d.doubt.epoch {
 			d.doubt, d.lookAt = doubt{}, 0
+		}
+		if d.doubt.epoch == 0 {
+			d.abandonedUntil = 0
 		}
 	}
 	// Any other confirmation may have been sent long after its news came. Only the agent says which is which, or one job could delay another through it.

@@ -410,10 +410,12 @@ func (x *HandedWindow) GetIdleSince() int64 {
 
 // Makes a start depend on this incarnation, or with 0 none, being the last, and being done with its devices.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Nobody has said that the equipment can be stopped, so a command is taken to run until its window ends.
+	OutwaitsWindows bool `protobuf:"varint,2,opt,name=outwaits_windows,json=outwaitsWindows,proto3" json:"outwaits_windows,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -451,6 +453,13 @@ func (x *Claim) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Claim) GetOutwaitsWindows() bool {
+	if x != nil {
+		return x.OutwaitsWindows
+	}
+	return false
 }
 
 // A window has lost time, by default because an earlier window's command had not let go of its device.
@@ -696,9 +705,10 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\fnext_command\x18\x03 \x01(\x04R\vnextCommand\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x1d\n" +
 	"\n" +
-	"idle_since\x18\x05 \x01(\x03R\tidleSince\")\n" +
+	"idle_since\x18\x05 \x01(\x03R\tidleSince\"T\n" +
 	"\x05Claim\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"l\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
+	"\x10outwaits_windows\x18\x02 \x01(\bR\x0foutwaitsWindows\"l\n" +
 	"\x06HeldUp\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

@@ -41,6 +41,11 @@ func AgentDrainOf(request *reprisev1.ChangeTopologyRequest) *AgentDrain {
 	return drain
 }
 
+// NeedsAGap returns the agent, if it is to be stopped but cannot be drained. Step then awaits nothing, and the caller must await the end of its open windows.
+func (d *AgentDrain) NeedsAGap(status *reprisev1.GetClusterResponse) (agent model.NodeID, needs bool) {
+	return d.node, d.lasts.AsDuration() != 0 && (CannotDrain(status, d.node) != nil || findNode(status, d.node.String()) == nil)
+}
+
 // Step returns what to ask of the grid, if anything, and what is still awaited.
 func (d *AgentDrain) Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse) (ask *journalpb.AgentDrain, pending string, err error) {
 	lasts, err := endOf(d.lasts, 0)

@@ -54,8 +54,8 @@ func outcomes(p *past) (counts map[string]int) {
 	counts = map[string]int{}
 	for _, b := range p.blocks {
 		for _, r := range b.records {
-			if e := r.GetEmission(); e.GetName() == "outcome" {
-				counts[e.GetJson()]++
+			if e := r.GetTelemetry(); e.GetName() == "outcome" {
+				counts[e.GetValue().GetJson()]++
 			} else if b.Cell == model.Grid && r.GetReservation().GetKind() == reprisev1.ReservationEvent_KIND_REVOKED {
 				counts["revoked"]++
 			}

@@ -200,8 +200,8 @@ def serve(
     On Ctrl-C or SIGTERM, running commands have three seconds to finish, unless you handle that signal yourself.
 
     With ``standby``, it calls no device until the process that has them dies or hands over. ``stops_within`` is for how
-    many seconds the equipment may go on after a command is cancelled or this process dies, 5 by default. A successor
-    waits for that, so if a command cannot be stopped, give the length of the longest.
+    many seconds the equipment may go on after a command is cancelled or this process dies. A successor waits for that.
+    Without it, a standby waits for the end of each window that a lost holder had open.
     """
     if stops_within is not None and not 0 < stops_within < 1e9:
         raise ValueError(f"stops_within must be a positive number of seconds, not {stops_within}")

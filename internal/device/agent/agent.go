@@ -77,6 +77,8 @@ type Agent struct {
 	// departure is set once it has been asked to leave, and drain is the grid's wish for that, if any.
 	departure *departure
 	drain     *journalpb.AgentDrain
+	// claimed says that the grid had answered just before its start.
+	claimed bool
 	// polled is the latest Progress.Through.
 	polled model.Time
 	// inCharge says that the schedule names this incarnation, and applied how
@@ -114,7 +116,7 @@ type Start struct {
 // New starts it.
 func (s Start) New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
-		env: env, driver: driver, tracer: s.Trace, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
+		env: env, driver: driver, tracer: s.Trace, claimed: s.Turn.Claim != nil, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{}, pool: pool{byJob: map[model.JobID]int{}},
 	}

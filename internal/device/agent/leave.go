@@ -82,6 +82,7 @@ func (a *Agent) depart() {
 		}
 	case d.lettingGo():
 		a.finishDevices(d)
+	case !a.inCharge && a.claimed && d.asker != nil && a.env.Uptime() < d.deadline: // The grid may have given it windows already.
 	case !a.inCharge || !a.current(now):
 		if d.asker != nil && (!a.lease.agreed || a.OutOfNews()) {
 			a.env.Send(*d.asker, Leave{}) // Nobody would hear of it.

@@ -24,7 +24,7 @@ const (
 	firstRivalSeed, rivalsEvery = 40, 6
 	rivalMachines               = 3
 	// longCommand is the payload of one that takes longCommandFor.
-	longCommand    = `"long"`
+	longCommand    = "long"
 	longCommandFor = model.Time(20 * time.Second)
 )
 

@@ -114,7 +114,7 @@ func TestAStandbyTakesOverWithin15Seconds(t *testing.T) {
 	for _, what := range []mishap{killed, stalled, frozen} {
 		t.Run(what.name, func(t *testing.T) {
 			t.Parallel()
-			w := rivalledWorld("short windows", reprisev1.OnFault_ON_FAULT_RETRY)
+			w := rivalledWorld("loop", reprisev1.OnFault_ON_FAULT_RETRY)
 			w.befall(what, 3*time.Second, 25*time.Second)
 			w.net.After(26*time.Second, func() {
 				if idle := w.longestIdle(); idle < 11*time.Second || idle > 15*time.Second {

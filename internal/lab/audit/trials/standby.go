@@ -291,7 +291,7 @@ func (e *equipment) driver(provider string, machine int) agent.Driver {
 func (d equipmentDriver) Start(now model.Time, command *agent.Command) {
 	d.Launch(now, command, func(t *runner.Task) {
 		device := command.Window.Device
-		defer d.use(device, command.Payload.GetJson())()
+		defer d.use(device, command.Payload.String())()
 		select {
 		case <-time.After(d.lengths[device]):
 			t.Answer(model.FlagLast|model.FlagJSON, 0, []byte("{}"))

@@ -44,7 +44,7 @@ send a command until it has an outcome, so they send exactly those that have not
 - **A start without `--standby` asks a live holder to drain.** As an eviction, the restart of a drained machine would have killed the work that its standby had just taken over.
 - **SIGTERM still gives commands 3 s,** since service managers kill soon after. A device that is still busy is left out of the handover, and fares as in a crash.
 
-`may-stop` first said yes, with a warning, for an agent that cannot drain. Scripts read no warnings, so it now waits until that agent has no window open.
+`may-stop` first said yes, with a warning, for an agent that cannot drain. Scripts read no warnings, so it now waits until that agent has no window open. It also said yes for 1.5 s after a drained process had been stopped, which is just when a script asks again for the other machine. It now looks twice.
 
 ## Commands that outlive their agent
 

@@ -14,6 +14,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -39,6 +41,12 @@ func (g *Gateway) addHoldings(ctx context.Context, status *reprisev1.GetClusterR
 
 // stepAgent is stepTopology for a request that names an agent. A drain is of one process, and not of a name, so it changes no topology.
 func (g *Gateway) stepAgent(ctx context.Context, current *journalpb.Topology, drain *reshape.AgentDrain, status *reprisev1.GetClusterResponse) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
+	if drain.RestsOnAStandby(status) {
+		history.Sleep(ctx, model.StandbyLease)
+		if status, current = g.survey(ctx, true); current == nil {
+			return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", producer.ErrNoMajority)
+		}
+	}
 	ask, pending, err := drain.Step(current, status)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

@@ -52,11 +52,43 @@ func (m *mixer) sources() []func() []model.Input {
 	}
 	return []func() []model.Input{
 		one(m.input), one(m.input), one(m.submission), one(m.ending), one(m.booking), one(m.booking), one(m.release), one(m.amendment), one(m.runnerReport),
-		one(m.trouble), one(m.administration), one(m.lateRequest),
+		one(m.trouble), one(m.administration), one(m.lateRequest), one(m.holding),
 		func() []model.Input { return m.addLeaseInputs(nil, uint64(m.epoch)) },
 		func() []model.Input { return m.addOperatorInputs(nil, uint64(m.epoch)) },
 		func() []model.Input { return m.addQueueInputs(m.generator, nil) },
 	}
+}
+
+// holding has agents state their terms, go unheard, drain, hand over, and be claimed from.
+func (m *mixer) holding() model.Input {
+	provider := m.IntN(providerCount)
+	holder, terms := agentSource(provider+1, m.incarnations[provider]), &journalpb.Terms{StopsWithin: int64(pick(m.generator, 0, 5000*ms))}
+	devices := deviceNames(providerName(provider), devicesEach)
+	switch m.IntN(8) {
+	case 0:
+		return control(journalSource, &journalpb.Control{Kind: &journalpb.Control_AgentQuiet{AgentQuiet: &journalpb.AgentQuiet{Incarnation: holder}}})
+	case 1:
+		drain := &journalpb.AgentDrain{Incarnation: holder, Lasts: int64(pick(m.generator, 0, 60_000*ms)), ForSuccessor: m.IntN(2) == 0}
+		return control(journalSource, &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: drain}})
+	case 2:
+		handover := &journalpb.Handover{Devices: devices[m.IntN(2):], Through: int64(m.now - 20*ms)}
+		for _, w := range m.windows[max(len(m.windows)-8, 0):] {
+			cell := model.CellOf(model.JobID(w.Job), int(w.Part), lanes)
+			handover.Windows = append(handover.Windows, &journalpb.HandedWindow{Cell: uint64(cell), Id: w.Id, NextCommand: m.Uint64N(3), IdleSince: int64(m.now - 50*ms)})
+		}
+		return control(holder, &journalpb.Control{Kind: &journalpb.Control_Handover{Handover: handover}})
+	case 3:
+		start := &journalpb.AgentStart{Provider: providerName(provider), Terms: terms, Claim: &journalpb.Claim{Incarnation: holder, OutwaitsWindows: m.IntN(4) == 0}}
+		if m.IntN(2) == 0 {
+			start.Predecessor = &journalpb.Started{Incarnation: holder}
+			m.incarnations[provider]++
+		}
+		return agentSays(holder+1, start, devices)
+	case 4:
+		m.incarnations[provider]++
+		return agentSays(holder+1, &journalpb.AgentStart{Provider: providerName(provider), Terms: terms}, devices)
+	}
+	return control(holder, &journalpb.Control{Kind: &journalpb.Control_Heard{Heard: &journalpb.Heard{Epoch: uint64(m.epoch), Terms: terms}}})
 }
 
 // next returns an epoch's inputs and its seal, which has no semantics yet.

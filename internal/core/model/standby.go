@@ -1,7 +1,12 @@
 package model
 
+import "time"
+
 // StandbySeats is how many standbys an agent can have.
 const StandbySeats = 8
+
+// StandbyLease is how long a standby is listed after it was last heard.
+const StandbyLease = 1500 * time.Millisecond
 
 // firstSeat is past every role.
 const firstSeat Role = 128

@@ -18,8 +18,6 @@ import (
 // Nothing here bears on safety. The grid judges each claim itself, and keeps a successor waiting for as long as it must.
 
 const (
-	// standbyLease is how long a standby counts without a renewal.
-	standbyLease = 1500 * time.Millisecond
 	// freshFor is how long a former holder may take to come back as a standby.
 	freshFor = model.Time(3 * time.Second)
 	// maxStandbyBytes bounds what a standby can make a journal node keep.
@@ -55,7 +53,7 @@ func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
 	if a.standbys == nil {
 		a.standbys = map[model.NodeID]standby{}
 	}
-	if a.standbys[from.Node] = (standby{m, now + standbyLease}); !h.leading() {
+	if a.standbys[from.Node] = (standby{m, now + model.StandbyLease}); !h.leading() {
 		return
 	}
 	holder := h.grid.Agent(node)

@@ -46,6 +46,11 @@ func (d *AgentDrain) NeedsAGap(status *reprisev1.GetClusterResponse) (agent mode
 	return d.node, d.lasts.AsDuration() != 0 && (CannotDrain(status, d.node) != nil || findNode(status, d.node.String()) == nil)
 }
 
+// RestsOnAStandby reports whether Step would grant a stop because a drained process is listed. That may have just been stopped.
+func (d *AgentDrain) RestsOnAStandby(status *reprisev1.GetClusterResponse) bool {
+	return d.incarnation == 0 && slices.ContainsFunc(HoldingOf(status, d.node).GetStandbys(), (*reprisev1.Standby).GetDrained)
+}
+
 // Step returns what to ask of the grid, if anything, and what is still awaited.
 func (d *AgentDrain) Step(current *journalpb.Topology, status *reprisev1.GetClusterResponse) (ask *journalpb.AgentDrain, pending string, err error) {
 	lasts, err := endOf(d.lasts, 0)
@@ -72,7 +77,7 @@ func (d *AgentDrain) Step(current *journalpb.Topology, status *reprisev1.GetClus
 		return nil, "", nil
 	case lasts == 0, state == reprisev1.Holding_STATE_HANDED_OVER:
 		return ask, "", nil
-	case d.incarnation == 0 && slices.ContainsFunc(holding.Standbys, (*reprisev1.Standby).GetDrained):
+	case d.RestsOnAStandby(status):
 		return nil, "", nil
 	case d.incarnation == 0 && holding.Fresh:
 		return nil, node.Node + " has only just taken over", nil

@@ -175,7 +175,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		"of the form HOST:PORT":  add("journal-4", "two words:1"),
 		"cells stay":             {Change: &reprisev1.ChangeTopologyRequest_Lanes{Lanes: 1}},
 		"drain journal-1 before": {Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: "journal-1"}},
-		"which cannot move":      {Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: "agent-1"}}},
+		"through the grid":       {Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: "agent-1"}}},
 	} {
 		g := newGrid(t, 3, 2)
 		if g.change(request, want); g.topology.Version != 1 {

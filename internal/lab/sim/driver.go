@@ -139,7 +139,7 @@ func (d *driver) Start(now model.Time, command *agent.Command) {
 	d.world.noteStarted(now, command)
 	d.checkUnrivalled(command.Window.Device)
 	d.commands = append(d.commands, command)
-	if strings.Trim(command.Payload.GetJson()+string(command.Payload.GetRaw()), `"`) == longCommand {
+	if strings.Contains(command.Payload.GetJson(), longCommand) {
 		d.endsAt[command] = now + longCommandFor
 	} else if d.machine != nil && !d.world.calm && d.rand.IntN(8) == 0 {
 		d.endsAt[command] = now + model.Time(d.rand.Int64N(int64(time.Second)))

@@ -23,8 +23,8 @@ import (
 const (
 	firstRivalSeed, rivalsEvery = 40, 6
 	rivalMachines               = 3
-	// longCommand is the payload of one that takes longCommandFor.
-	longCommand    = "long"
+	// longCommand is in the payload of one that takes longCommandFor.
+	longCommand    = `"program":"long"`
 	longCommandFor = model.Time(20 * time.Second)
 )
 

@@ -105,7 +105,8 @@ func (s *Standby) Try(ctx context.Context, r *trace.Recorder) {
 			if err := s.restart(ctx, 1-holder, true); err != nil { // It was drained.
 				return err
 			}
-			return errors.Join(s.awaitStandby(ctx), cluster.AwaitMayStop(ctx, theAgent, false), s.restart(ctx, holder, true))
+			defer s.start(ctx, holder, true) // Any sooner, and it might be the one to take over.
+			return errors.Join(cluster.AwaitMayStop(ctx, theAgent, false), s.halt(holder, nil), s.awaitCommands(ctx, 1-holder, 0))
 		}},
 		{"a second start without --standby", true, func(holder int) error { return s.restart(ctx, 1-holder, false) }},
 	}
@@ -291,7 +292,7 @@ func (e *equipment) driver(provider string, machine int) agent.Driver {
 func (d equipmentDriver) Start(now model.Time, command *agent.Command) {
 	d.Launch(now, command, func(t *runner.Task) {
 		device := command.Window.Device
-		defer d.use(device, command.Payload.String())()
+		defer d.use(device, command.Payload.GetJson())()
 		select {
 		case <-time.After(d.lengths[device]):
 			t.Answer(model.FlagLast|model.FlagJSON, 0, []byte("{}"))

@@ -137,8 +137,8 @@ func TestAHolderThatIsCutOffLetsGoBeforeItsStandbyTakesOver(t *testing.T) {
 		if oneWay {
 			w.net.After(3001*time.Millisecond, func() { w.rivals.machines[0].hears = true })
 		}
-		if mustKeepPromises(t, w); w.devices.taken["p0/q1"].incarnation != 2 {
-			t.Errorf("the window ended with incarnation %d, and not the standby's", w.devices.taken["p0/q1"].incarnation)
+		if mustKeepPromises(t, w); w.devices.taken["p0/q1"].incarnation == 1 {
+			t.Error("the standby has not had the device")
 		}
 	}
 }

@@ -300,6 +300,8 @@ def backends():
 
 if kind == "dial":
     provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster)
+elif kind == "spare":
+    provider.serve([Dial("dial", 1, "analog")], node, cluster, standby=True)
 elif kind == "wandering":
     provider.serve([Wandering("q", 1, streams=True)], node, cluster)
 elif kind == "pair":

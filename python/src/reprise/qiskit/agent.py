@@ -266,9 +266,11 @@ def _awaited(job: JobV1, command: provider.Command, least_poll: float = _LOCAL_P
     return job.result()
 
 
-def serve(backends: Mapping[str, BackendV2], node: str, cluster: str | os.PathLike[str] = "reprise.toml") -> None:
+def serve(
+    backends: Mapping[str, BackendV2], node: str, cluster: str | os.PathLike[str] = "reprise.toml", **options: Any
+) -> None:
     """Serves each backend as the device of its name; see :func:`reprise.provider.serve`."""
-    provider.serve([BackendDevice(name, backend) for name, backend in backends.items()], node, cluster)
+    provider.serve([BackendDevice(name, backend) for name, backend in backends.items()], node, cluster, **options)
 
 
 def _load(spec: str) -> tuple[str, BackendV2]:
@@ -285,10 +287,13 @@ def main() -> None:
     parser.add_argument("node", help="the agent's name, from `reprise cluster add-agent`")
     parser.add_argument("devices", nargs="+", type=_load, metavar="NAME=MODULE:BACKEND", help="a backend, or its maker")
     parser.add_argument("--cluster", default="reprise.toml", help="the cluster's configuration file")
+    parser.add_argument("--standby", action="store_true", help="take over only once no other process has the devices")
+    parser.add_argument("--stops-within", type=float, metavar="SECONDS", help="how long a job may outlive this process")
     given = parser.parse_args()
     try:
-        provider.serve([BackendDevice(*each) for each in given.devices], given.node, given.cluster)
-    except (RepriseError, TypeError) as error:
+        devices = [BackendDevice(*each) for each in given.devices]
+        provider.serve(devices, given.node, given.cluster, standby=given.standby, stops_within=given.stops_within)
+    except (RepriseError, TypeError, ValueError) as error:
         sys.exit(f"reprise: {error}")
     except KeyboardInterrupt:
         pass

@@ -28,7 +28,7 @@ def operate(role):
         release(window)
     elif role == "holds on":
         book("p0/q1", 20)
-        sleep(8)
+        sleep(14)
     elif role == "sleeps first":
         sleep(1)
         run(book("p0/q1", 0.2), "once")
@@ -112,7 +112,7 @@ func TestFarCommandsOutliveTheirAgentAndNoneRunsTwice(t *testing.T) {
 func TestASuccessorWaitsUntilItsPredecessorHasLeftTheDevice(t *testing.T) {
 	t.Parallel()
 	w := cast(0, map[time.Duration]string{500: "holds on"})
-	w.net.After(2*time.Second, func() { w.replaceAgent(0, 100*time.Millisecond, 7*time.Second) })
+	w.net.After(2*time.Second, func() { w.replaceAgent(0, 100*time.Millisecond, 13*time.Second) })
 	if mustKeepPromises(t, w); w.devices.taken["p0/q1"].incarnation < 2 {
 		t.Error("no successor has opened the window")
 	}

@@ -111,7 +111,7 @@ func TestWindowsRevokedForOneCutLinkAreNoticed(t *testing.T) {
 	w.tamper, w.linger = append(w.tamper, withoutHandover, func(_, _ actor.Addr, msg any) bool {
 		_, heard := msg.(*meshpb.AgentHeard)
 		return !heard
-	}), 5*time.Second
+	}), 14*time.Second
 	mustViolate(t, w, Containment, "for silence")
 }
 
@@ -119,8 +119,8 @@ func TestAnAgentThatAnyReplicaHearsIsNotSilent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(1, nil)
 	cutOffForGood(w, model.ControlLane, model.Agent, bothWays)
-	w.tamper, w.linger = append(w.tamper, withoutHandover), 8*time.Second
-	w.net.After(faultsFor+7*time.Second, w.net.Heal)
+	w.tamper, w.linger = append(w.tamper, withoutHandover), 17*time.Second
+	w.net.After(faultsFor+16*time.Second, w.net.Heal)
 	if violations := w.run().Violations; len(violations) > 0 {
 		t.Fatal(violations)
 	}

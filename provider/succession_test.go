@@ -73,8 +73,10 @@ func TestACommandQueuedForARemovedAgentRunsOnItsSuccessor(t *testing.T) {
 	}
 	defer serve("agent-8", &after)()
 	await("the successor's start", func() bool {
-		faults := must(client.Call(t.Context(), c.Client, client.API.ListFaults, &reprisev1.ListFaultsRequest{})).Faults
-		return slices.ContainsFunc(faults, func(f *reprisev1.Fault) bool { return f.Reason == reprisev1.Reason_REASON_AGENT_RESTART })
+		status := must(operator.Cluster{API: c.Client}.Status(t.Context()))
+		return slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool {
+			return n.Node == "agent-8" && n.Holding.GetState() == reprisev1.Holding_STATE_HOLDING
+		})
 	})
 	must(client.Call(t.Context(), c.Client, client.API.Cancel, &reprisev1.CancelRequest{Job: ahead.Id}))
 	if got := c.Wait(job).Result.GetJson(); got != `"ok"` || before.Load() != 0 || after.Load() != 1 {

@@ -43,7 +43,11 @@ func AgentDrainOf(request *reprisev1.ChangeTopologyRequest) *AgentDrain {
 
 // NeedsAGap returns the agent, if it is to be stopped but cannot be drained. Step then awaits nothing, and the caller must await the end of its open windows.
 func (d *AgentDrain) NeedsAGap(status *reprisev1.GetClusterResponse) (agent model.NodeID, needs bool) {
-	return d.node, d.lasts.AsDuration() != 0 && (CannotDrain(status, d.node) != nil || findNode(status, d.node.String()) == nil)
+	return d.node, d.lasts.AsDuration() != 0 && !d.canDrain(status)
+}
+
+func (d *AgentDrain) canDrain(status *reprisev1.GetClusterResponse) bool {
+	return CannotDrain(status, d.node) == nil && findNode(status, d.node.String()) != nil
 }
 
 // RestsOnAStandby reports whether Step would grant a stop because a drained process is listed. That may have just been stopped.
@@ -64,7 +68,8 @@ func (d *AgentDrain) Step(current *journalpb.Topology, status *reprisev1.GetClus
 		return nil, "", why
 	} else if node == nil && d.insists {
 		return nil, "", fmt.Errorf("%s has sent no status, so it cannot be drained; stop it between its windows", d.node)
-	} else if why != nil || node == nil {
+	}
+	if !d.canDrain(status) {
 		return nil, "", nil
 	}
 	holding := node.Holding

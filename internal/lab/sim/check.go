@@ -32,6 +32,7 @@ func (w *world) check() {
 	w.checkCatalog(past)
 	w.checkSteering(past)
 	w.checkSwitch()
+	w.flood.check(past)
 	if w.studies() {
 		w.checkStudy(past)
 	}

@@ -57,7 +57,7 @@ type client struct {
 
 	acts      int
 	finishing bool
-	// membersRun says that the latest answer had a job of the study that had yet to end.
+	// membersRun says that the latest answer had a job of the study or the flood that had yet to end.
 	membersRun bool
 	// jobs are in the order submitted; the first is the service.
 	jobs     []*clientJob
@@ -278,9 +278,9 @@ func (c *client) answered(answer *journalpb.Answer) {
 		return
 	}
 	c.newestEpoch = answer.Epoch
-	c.membersRun = slices.ContainsFunc(answer.Jobs, func(job *reprisev1.Job) bool { return job.Parent != 0 && !final(job) })
+	c.membersRun = slices.ContainsFunc(answer.Jobs, func(job *reprisev1.Job) bool { return (job.Parent != 0 || ofFlood(job)) && !final(job) })
 	for _, job := range answer.Jobs {
-		if job.Parent != 0 {
+		if job.Parent != 0 || ofFlood(job) {
 			continue
 		}
 		c.noteJob(c.jobs[slices.IndexFunc(c.jobs, func(j *clientJob) bool { return j.id == job.RequestId })], job)

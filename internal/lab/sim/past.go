@@ -38,6 +38,8 @@ type past struct {
 	crossings []model.Input
 	outputs   map[outputID]*meshpb.Output
 	faults    []*reprisev1.Fault
+	// jobs are by id, each as the grid last described it. A number that was skipped has nil.
+	jobs []*reprisev1.Job
 }
 
 // placed is an input and the epoch that it lies in.
@@ -152,6 +154,10 @@ func (p *past) runGrid() {
 		outcome := g.Seal(seal)
 		if len(outcome.Records) > 0 {
 			p.Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)
+		}
+		for _, job := range outcome.Jobs {
+			p.jobs = append(p.jobs, make([]*reprisev1.Job, max(0, int(job.Id)+1-len(p.jobs)))...)
+			p.jobs[job.Id] = job
 		}
 		for _, fault := range outcome.Faults {
 			p.faults = append(slices.DeleteFunc(p.faults, func(f *reprisev1.Fault) bool { return f.Id == fault.Id }), fault)

@@ -30,6 +30,7 @@ const (
 	Containment Promise = "containment"
 	Telemetry   Promise = "telemetry"
 	Progress    Promise = "progress"
+	Admission   Promise = "admission"
 )
 
 // Violation is one broken promise.
@@ -77,6 +78,8 @@ type Coverage struct {
 	Scheduled    int `json:"scheduled_times"`
 	Withdrawn    int `json:"members_withdrawn"`
 	Undone       int `json:"calls_undone"`
+	Refused      int `json:"requests_refused"`
+	Repeats      int `json:"accepted_requests_repeated"`
 }
 
 // Add sums the coverage of runs.
@@ -109,6 +112,8 @@ func (c *Coverage) Add(other Coverage) {
 	c.Scheduled += other.Scheduled
 	c.Withdrawn += other.Withdrawn
 	c.Undone += other.Undone
+	c.Refused += other.Refused
+	c.Repeats += other.Repeats
 }
 
 // Run runs one seed. log, if not nil, receives the faults and the nodes' logs.
@@ -126,11 +131,12 @@ func (w *world) run() (result Result) {
 	w.scheduleTwins()
 	w.scheduleMishaps()
 	w.scheduleBurst()
+	w.flood.scheduleAmidFaults()
 	w.net.Run(faultsFor)
 	if w.heal(); w.grows() {
 		w.growth.run()
 	}
-	if w.settle() {
+	if w.settle() && w.flood.runCalmly() {
 		w.result.Checksum = w.net.Checksum()
 		w.check()
 	}
@@ -146,7 +152,7 @@ func (w *world) settle() bool {
 	for quiet := 0; len(w.result.Violations) == 0; {
 		acknowledged := len(w.devices.acknowledged)
 		w.net.Run(100 * time.Millisecond)
-		if quiet++; !w.client.done() || !w.operator.done() || !w.finalized() || !w.drained() || len(w.devices.acknowledged) != acknowledged {
+		if quiet++; !w.client.done() || !w.operator.done() || !w.flood.done() || !w.finalized() || !w.drained() || len(w.devices.acknowledged) != acknowledged {
 			quiet = 0
 		}
 		if quiet == quietPolls {

@@ -59,6 +59,11 @@ func (w *world) checkSteering(p *past) {
 	for _, j := range w.client.jobs {
 		jobs[j.id] = j.job
 	}
+	for _, job := range p.jobs {
+		if ofFlood(job) {
+			jobs[job.RequestId] = job
+		}
+	}
 	var passes []uint32
 	var until model.Time
 	var last model.JobID

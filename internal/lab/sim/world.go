@@ -59,6 +59,8 @@ type world struct {
 	forgetful []*journalMachine
 
 	client *client
+	// flood is nil in a run that has none.
+	flood *flood
 	// operator is nil in a run whose topology stays the same.
 	operator *operator
 	growth   *growth
@@ -122,6 +124,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 	w.net.Observe = func(from, to actor.Addr, msg any) {
 		w.noteRefusal(from, to, msg)
 		w.notePassed(msg)
+		w.flood.noteReceived(from, to, msg)
 	}
 	w.net.Filter = func(from, to actor.Addr, msg any) bool {
 		if w.journal.checkConsensus(from, to, msg); !w.passes(from, to, msg) {
@@ -129,6 +132,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 		}
 		w.journal.noteOffer(to, msg)
 		w.noteOutputs(msg)
+		w.flood.noteSent(from, to, msg)
 		w.noteHandover(from, to, msg)
 		return true
 	}
@@ -206,6 +210,10 @@ func (w *world) start() {
 		if n.Spawn(actor.PortGateway, w.client.start); w.reshapes() || w.grows() || w.repairs() {
 			w.operator = newOperator(w)
 			n.Spawn(actor.PortMonitor, w.operator.start)
+		}
+		if w.floods() {
+			w.flood = newFlood(w)
+			w.flood.spawnGateways(n)
 		}
 		if upgrades(w.seed) {
 			n.Spawn(actor.PortUsage, w.startFinalizer)

@@ -155,6 +155,9 @@ func (s *Sim) RunUntil(limit time.Duration, done func() bool) bool {
 	return true
 }
 
+// Spend keeps the running actor busy for d, and returns when it is through.
+func (s *Sim) Spend(d time.Duration) time.Duration { return diskClock{s}.Spend(d) }
+
 // upTo draws a duration from 0 to limit.
 func (s *Sim) upTo(limit time.Duration) time.Duration {
 	return time.Duration(s.rand.Int64N(int64(limit) + 1))

@@ -57,6 +57,8 @@ An epoch now takes a third of the window at most, and the same test passes at 90
 **A repeat is not always the same request.** After a long stop, the grid drops a submission whose claim to be new is too old, and its sender tries again with a fresh claim. That attempt was answered as a repeat of the dropped one, so the simulator's client waited for ever.
 A gateway would have found no job, and told its client to retry. The minute of the claim is now part of a submission's name.
 
+**Floods in the simulator showed three more holes.** A window at its least promised a pace 16 times too quick, so refusals came after 2 s and not at once; it now goes by its last batch. In 5 ms without word from the workers, the window of messages grew twentyfold; it now doubles once in 50 ms. And a repeat of saved messages was refused when there was no room to wait. These and the last fix came after the figures below.
+
 **A longer goal buys little.** With 60 ms of queueing for starts, and 90 for the others, the overload below made 8,260 starts a second in place of 7,210, and its routes' p99 was 769 ms in place of 323. On five shared cores it made 2,680 in place of 1,810. The shorter one stays.
 
 **`--hog-messages` measures the generator.** The hog shares its process with the simulated devices, and its thousands of HTTP/2 streams starve them. Routes waited 3 to 4 s before and after the change, with most cores idle.
@@ -83,8 +85,8 @@ The gain of each part by itself was not measured.
 | | Before | After |
 |---|---|---|
 | Mechanisms | 9: a gateway's pace of starts, its pace of messages, its queue of control calls, the bit by which a burst yielded, a quota for an epoch, a bound on the grid's backlog, the exception for a lost grid, the pass for few crossings, and the pass of requests over crossings | 5: the window, turns, the pass for one with nothing waiting, joining, and the early refusal |
-| Constants that pace | 13, of which 8 rest on a guessed cost | 14, of which none is a time that work costs: four goals, four least windows, two sizes of a unit, the first window, an epoch's share, the time to retry and its limit. Four more say how long things are remembered or awaited. |
-| Lines in the files concerned, without tests | 1,295 | 1,905 |
+| Constants that pace | 13, of which 8 rest on a guessed cost | 15, of which none is a time that work costs: four goals, four least windows, two sizes of a unit, the first window, an epoch's share, a limit on growth, the time to retry and its limit. Four more say how long things are remembered or awaited. |
+| Lines in the files concerned, without tests | 1,295 | 1,934 |
 
 So there are fewer mechanisms, and more code. Joining, the queues' heap and the measure of the workers' lag are new work, which nothing did before. Four things that were meant to go have stayed:
 

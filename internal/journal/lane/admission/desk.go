@@ -50,7 +50,7 @@ type Room interface {
 func New(env actor.Env, log *logbook.Log, writer *logbook.Writer, room Room, epoch time.Duration) *Desk {
 	d := &Desk{env: env, log: log, writer: writer, room: room, epoch: cmp.Or(epoch, logbook.DefaultEpoch), waiting: newWaiting()}
 	for c, t := range terms {
-		d.turns[c].window = window{size: firstWindows * t.least, least: t.least}
+		d.turns[c].window = window{size: firstWindows * t.least, least: t.least, growEvery: t.growEvery}
 	}
 	return d
 }
@@ -270,13 +270,17 @@ func (d *Desk) refusalOf(o *offer, in *model.Input, verdict ledger.Verdict) *mes
 	return nil
 }
 
-// hasAll reports whether every input of an offer is in the lane already.
-func (d *Desk) hasAll(o *offer) bool {
+// answerIfSaved comes before a refusal for load. It answers a request whose inputs are all in the lane already, and reports whether it was one.
+func (d *Desk) answerIfSaved(o *offer) bool {
+	if o.ordered() || len(o.inputs) == 0 {
+		return false
+	}
 	for in := range model.Inputs(o.inputs) {
 		if d.writer.Streams.Judge(in) != ledger.Duplicate {
 			return false
 		}
 	}
+	d.admit(o, true)
 	return true
 }
 

@@ -43,11 +43,13 @@ var terms = [classes]struct {
 	bytesPerWork int
 	// New work is finished only once the workers have got to it, and may be refused.
 	isNew bool
+	// A commit comes long before the workers' next report, so a window that follows commits must wait for that before it grows again.
+	growEvery time.Duration
 }{
 	crossings: {queueing: 50 * time.Millisecond, least: 512, bytesPerWork: 64},
 	changes:   {queueing: 50 * time.Millisecond, least: 128},
 	starts:    {queueing: 25 * time.Millisecond, least: 32, isNew: true},
-	messages:  {queueing: 15 * time.Millisecond, least: 4096, bytesPerWork: 256, isNew: true},
+	messages:  {queueing: 15 * time.Millisecond, least: 4096, bytesPerWork: 256, isNew: true, growEvery: 50 * time.Millisecond},
 }
 
 const firstWindows = 4
@@ -142,21 +144,21 @@ func (d *Desk) takeTurn(o *offer) {
 // prospect returns how long the work ahead of an offer will take, and how far apart its owner's turns are for each unit of work.
 func (d *Desk) prospect(o *offer) (wait, gap time.Duration) {
 	t := &d.turns[o.class]
-	each, own := d.goal(o.class)/time.Duration(t.size), 0
+	each, own := t.each(d.goal(o.class)), 0
 	if l := t.lines[o.turn]; l != nil {
 		own = l.work
 	}
 	return each * time.Duration(min(t.work, own*len(t.lines))), each * time.Duration(max(1, len(t.lines)))
 }
 
-// refuseNew says how often the owner gets a turn. Messages that the lane has already are answered as before.
+// refuseNew says how often the owner gets a turn.
 func (d *Desk) refuseNew(o *offer, gap time.Duration) {
 	what := "starting jobs"
 	if o.class == messages {
-		if what = "running messages"; d.hasAll(o) {
-			d.admit(o, true)
-			return
-		}
+		what = "running messages"
+	}
+	if d.answerIfSaved(o) {
+		return
 	}
 	if t, now := &d.turns[o.class], d.env.Uptime(); now >= t.warnAt {
 		t.warnAt = now + warnEvery

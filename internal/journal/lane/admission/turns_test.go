@@ -307,6 +307,40 @@ func TestAFloodOfMessagesIsRefusedButNotWhatTheLaneHasNorAnothersMessage(t *test
 	}
 }
 
+func TestARepeatOfSavedMessagesIsAnsweredWithNoRoomToWait(t *testing.T) {
+	r := newRig(1, 0)
+	r.offer(gateway(1), "ada", messagesTo(1, 1, 10)...)
+	r.writer.Undecided, r.waiting.bytes = model.CellOf(2, 0, 1), maxHeldBytes+1
+	repeat, next := r.offer(gateway(2), "ada", messagesTo(1, 1, 10)...), r.offer(gateway(2), "ada", messagesTo(1, 11, 10)...)
+	if r.collect(); !r.admitted(repeat) || r.refusals[next] == nil {
+		t.Errorf("the repeat got %v, and new messages %v", r.refusals[repeat], r.refusals[next])
+	}
+}
+
+func TestQuickCommitsAloneDoNotOpenTheWindowOfMessages(t *testing.T) {
+	w := &newRig(1, 0).turns[messages].window
+	first := w.size
+	for entry := range uint64(20) {
+		now := time.Duration(entry) * time.Millisecond
+		w.add(entry, w.size, false, now)
+		w.finish(entry, 0, terms[messages].queueing, now+time.Millisecond)
+	}
+	if w.size != 2*first {
+		t.Errorf("in 20 ms it grew from %d to %d", first, w.size)
+	}
+}
+
+func TestStartsAreRefusedAtOnceAlsoWhenEvenTheLeastWindowIsSlow(t *testing.T) {
+	r := newRig(model.ControlLane, 10*time.Millisecond)
+	for range 1500 {
+		r.flood("hog", 10)
+		r.seal(0)
+	}
+	if waiting := r.turns[starts].work; time.Duration(waiting)*r.cost > 2*soon {
+		t.Errorf("%d starts of %v each wait", waiting, r.cost)
+	}
+}
+
 func TestAMessageWaitsForTheLastPieceOfAnEpochsDecisions(t *testing.T) {
 	r := newRig(1, 0)
 	r.writer.Undecided = model.CellOf(2, 0, 1)

@@ -90,6 +90,9 @@ func (d *Desk) recall(o *offer) bool {
 }
 
 func (d *Desk) refuseBusy(o *offer) {
+	if d.answerIfSaved(o) {
+		return
+	}
 	o.answer(d.send, &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_BUSY, Detail: fmt.Sprintf("lane %d is taking inputs as fast as it can", d.log.Lane)})
 }
 

@@ -6,6 +6,10 @@ import "time"
 // Work that was admitted behind n others, and took a time t, shows that n × goal / t would have taken the goal.
 type window struct {
 	size, least int
+	// It grows at most once in each growEvery, and next at growsAt.
+	growEvery, growsAt time.Duration
+	// took is the time of the latest batch that has finished.
+	took time.Duration
 	// taken is the work that has had its turn. As much again may pass those who wait, and is counted in passing.
 	taken, passing int
 	// batches are oldest first. The first stage is done with so many of them.
@@ -60,11 +64,19 @@ func (w *window) finish(position uint64, lag, goal, now time.Duration) {
 		b := w.batches[0]
 		w.batches, w.taken, w.passing = w.batches[1:], w.taken-b.taken, w.passing-b.passing
 		// Quick work shows little of how much more there is time for, so it at most doubles the window.
-		took := max(now-b.began, goal/4)
-		if fits := int(int64(b.ahead) * int64(goal) / int64(took)); took > goal {
+		w.took = max(now-b.began, goal/4)
+		if fits := int(int64(b.ahead) * int64(goal) / int64(w.took)); w.took > goal {
 			w.size = max(w.least, min(w.size, fits))
-		} else {
-			w.size = max(w.size, min(fits, 2*w.size))
+		} else if fits > w.size && now >= w.growsAt {
+			w.size, w.growsAt = min(fits, 2*w.size), now+w.growEvery
 		}
 	}
+}
+
+// each returns the time between the turns of two units of work. A window that can shrink no further takes longer than its goal.
+func (w *window) each(goal time.Duration) time.Duration {
+	if w.size == w.least {
+		goal = max(goal, w.took)
+	}
+	return goal / time.Duration(w.size)
 }

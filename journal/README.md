@@ -44,6 +44,7 @@ from, and *early trials* are the measurements behind it.
 | [lineages](lineages.md) | Histories that are compared only for equality |
 | [leadership](leadership.md) | Elections without ticks, and replacing a slow leader |
 | [slow-leaders](slow-leaders.md) | Judging a leader against its peers, and a shorter failover |
+| [who-leads](who-leads.md) | One rule for moving a lead; a beat set by load, which lost |
 | [fast-failover](fast-failover.md) | A new leader within 60 ms, with half of Raft's frames |
 | [reach](reach.md) | Leaders that their peers reach, and workers or agents do not |
 | [clocks](clocks.md) | Keeping logical time going through clocks that jump or step back |

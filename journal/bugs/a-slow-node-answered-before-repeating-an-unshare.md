@@ -7,3 +7,4 @@
 - **A wrong turn.** The doubt first ended when the remembered jobs had followed the feed to the present epoch. The feed has no update for an epoch in which no job changed, so on an idle cluster it never ended.
 - **Test.** `TestWhoMayHaveBeenUnsharedIsKeptOutUntilTheNoticesAreRead`.
 - **Cost.** After a recovery with the archive away, readers of older shared jobs wait for its return.
+- **Limit.** While the archive is away, an owner or operator can see a job without its lost hold or unshare. Both are made again once it is back.

@@ -104,3 +104,4 @@ So there are fewer mechanisms, and more code. Joining, the queues' heap and the 
 - When messages make the workers late, starts shrink to their least, whoever sent the messages. That is the likely cause of `rush-hour`'s long submissions; it was not traced.
 - A refusal still costs a gateway about 45 µs. On five cores shared with the generator, 10,000 of them a second left 1,150 starts, where 3,000 are possible.
 - A gateway that has just refused a researcher's messages turns the next away unread, repeats included. Limits on open requests can refuse a repeat too.
+- Overload can still fail the fifth check, which allows 5% of devices' time to be idle. Of three checked runs of `start-storm --scale 0.15 --duration 12 --surge-starts 8`, on five cores of a machine at a load of 145, one passed all six. The others failed one check each, and idled 7% and 12%. Those runs made 1,000 to 1,350 starts a second.

@@ -60,6 +60,7 @@ func (w *window) finish(position uint64, lag, goal, now time.Duration) {
 	for ; w.staged < len(w.batches) && w.batches[w.staged].position <= position; w.staged++ {
 		w.batches[w.staged].stageEnded = now
 	}
+	before := w.size
 	for ; w.staged > 0 && w.batches[0].stageEnded+lag <= now; w.staged-- {
 		b := w.batches[0]
 		w.batches, w.taken, w.passing = w.batches[1:], w.taken-b.taken, w.passing-b.passing
@@ -71,6 +72,18 @@ func (w *window) finish(position uint64, lag, goal, now time.Duration) {
 			w.size, w.growsAt = min(fits, 2*w.size), now+w.growEvery
 		}
 	}
+	if w.size < before && w.passing > w.size {
+		w.clearPass()
+	}
+}
+
+// clearPass counts what has passed as having had its turn. It passed a larger window, and would shut out newcomers until it is finished.
+func (w *window) clearPass() {
+	for i := range w.batches {
+		b := &w.batches[i]
+		b.taken, b.passing = b.taken+b.passing, 0
+	}
+	w.taken, w.passing = w.taken+w.passing, 0
 }
 
 // each returns the time between the turns of two units of work. A window that can shrink no further takes longer than its goal.

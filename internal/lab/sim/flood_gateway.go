@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/gateway"
@@ -41,16 +42,9 @@ func (f *flood) spawnGateways(n *simnet.Node) {
 	}
 }
 
-// done reports whether every try has been answered.
+// done reports whether every try has been answered, and the workers are through with the messages.
 func (f *flood) done() bool {
-	if f != nil {
-		for _, g := range f.gateways {
-			if g.busy+len(g.queue) > 0 {
-				return false
-			}
-		}
-	}
-	return true
+	return f == nil || len(f.unrun) == 0 && !slices.ContainsFunc(f.gateways[:], func(g *floodGateway) bool { return g.busy+len(g.queue) > 0 })
 }
 
 func (g *floodGateway) Receive(from actor.Addr, msg any) {

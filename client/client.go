@@ -1,11 +1,9 @@
 package client
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -15,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/platform/apidial"
 )
 
 const (
@@ -84,7 +83,7 @@ func New(config Config) (*Client, error) {
 	if !roots.AppendCertsFromPEM([]byte(config.CA)) {
 		return nil, errors.New(`"ca" in the client configuration holds no PEM certificate; copy it from the cluster's client.json`)
 	}
-	shared := &cluster{config: config, transport: newPingedTransport(roots), batchTransport: newPingedTransport(roots), plainTransport: newTransport(roots)}
+	shared := &cluster{config: config, transport: newPingedTransport(roots), batchTransport: newPingedTransport(roots), plainTransport: apidial.Transport(roots)}
 	// Without a limit, every batch that comes during the handshake would begin its own.
 	shared.batchTransport.MaxConnsPerHost, shared.batchTransport.IdleConnTimeout = 2, time.Minute
 	shared.plainTransport.MaxIdleConnsPerHost, shared.plainTransport.IdleConnTimeout = idleConnections, time.Minute
@@ -102,18 +101,9 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-func newTransport(roots *x509.CertPool) *http.Transport {
-	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
-		TLSHandshakeTimeout: 5 * time.Second,
-		DisableCompression:  true,
-	}
-}
-
 // newPingedTransport speaks HTTP/2. Pings are how a stream learns that its node is paused or cut off.
 func newPingedTransport(roots *x509.CertPool) *http.Transport {
-	t := newTransport(roots)
+	t := apidial.Transport(roots)
 	t.ForceAttemptHTTP2, t.HTTP2 = true, &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
 	return t
 }

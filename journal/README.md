@@ -166,6 +166,7 @@ from, and *early trials* are the measurements behind it.
 | Entry | About |
 |---|---|
 | [bench](bench.md) | Checking a benchmark that is too big to log |
+| [checking-overload](checking-overload.md) | Floods and blind repeats in the simulator and the audit, and what they found |
 | [measuring-overload](measuring-overload.md) | A generator that keeps its own pace, and the time to recover |
 | [closed-loops](closed-loops.md) | Timing commands and their results, agents with many devices, and 40,000 tokens |
 | [baseline](baseline.md) | The commit that later versions are measured against |

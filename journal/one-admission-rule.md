@@ -61,8 +61,7 @@ A gateway would have found no job, and told its client to retry. The minute of t
 
 **A longer goal buys little.** With 60 ms of queueing for starts, and 90 for the others, the overload below made 8,260 starts a second in place of 7,210, and its routes' p99 was 769 ms in place of 323. On five shared cores it made 2,680 in place of 1,810. The shorter one stays.
 
-**`--hog-messages` measures the generator.** The hog shares its process with the simulated devices, and its thousands of HTTP/2 streams starve them. Routes waited 3 to 4 s before and after the change, with most cores idle.
-To measure a cluster, run the hog from a second `reprise bench --cluster`.
+**`--hog-messages` measured the generator,** until the hog got [a process of its own](checking-overload.md#the-hogs-process).
 
 ## Numbers
 

@@ -115,6 +115,7 @@ func newRootCommand() *cobra.Command {
 		newWhatIfCommand(),
 		newCheckpointCommand(),
 		newReplayWorkerCommand(),
+		newBenchHogCommand(),
 	)
 	addGroup(root, "Running a cluster:",
 		newClusterCommand(),

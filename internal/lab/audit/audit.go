@@ -168,6 +168,12 @@ func (r *run) disturb(ctx context.Context) error {
 		r.say("overload")
 		trials.Overload(ctx, r.recorder, r.cluster.api, r.cluster.direct[0], r.Flood)
 	}
+	for _, s := range r.Stampedes {
+		if s.Fault == "" || r.Cluster == "" {
+			r.say("%s", s)
+			s.Try(ctx, r.recorder, r.cluster.api, r.Binary, func(fault string) error { return r.stage.Run(ctx, fault) })
+		}
+	}
 	load.Sleep(ctx, max(calm, duration-r.recorder.Now()))
 	return r.stage.Settle(ctx)
 }

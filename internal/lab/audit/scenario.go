@@ -23,6 +23,8 @@ type Scenario struct {
 	Hostile []trials.Program
 	// Flood, if set, is how many messages each session of a greedy researcher then sends at once.
 	Flood int
+	// Stampedes then run one after another, beside the load.
+	Stampedes []trials.Stampede
 	// LoseMajority adds small clusters of their own, which lose journal nodes for good, and are recovered or restored.
 	LoseMajority bool
 	// Standby adds a cluster of its own, whose agent has a standby, and is drained, stalled, cut off and killed.
@@ -34,6 +36,8 @@ type Scenario struct {
 	// MemoryMiB is the most that any node may hold.
 	MemoryMiB uint64
 }
+
+const stampede = 10 * time.Second
 
 var ordinary = load.Size{Slots: 12, Messages: 400, Results: 50, Holders: 8, Windows: 4, Idlers: 2, Bulk: 8000}
 
@@ -83,5 +87,11 @@ func Scenarios() []Scenario {
 		{Name: "agents", Size: ordinary, Standby: true, Hold: 8 * time.Second, MemoryMiB: 1024, Faults: []string{"isolate:agent", "pause:agent", "isolate:provider"}},
 		{Name: "memory", Size: ordinary, Hold: 4 * time.Second, Crowd: true, MemoryMiB: 2048},
 		{Name: "hostile", Size: ordinary, Hostile: trials.Programs, Flood: 50_000, MemoryMiB: 2048},
+		{
+			Name: "overload", Size: ordinary, Hold: 2 * time.Second, MemoryMiB: 2048,
+			Stampedes: []trials.Stampede{
+				{For: stampede}, {For: stampede, Fault: "kill:leader"}, {For: stampede, Messages: true}, {For: stampede, Messages: true, Fault: "kill:data-leader"},
+			},
+		},
 	}
 }

@@ -177,7 +177,7 @@ func (r *run) offer(ctx context.Context) (err error) {
 		}
 	}
 	generator := load.New(plan, api, r.cluster.sites...)
-	r.cluster.generator = generator
+	r.cluster.generator, generator.Binary = generator, r.Binary
 	for provider := 0; provider < plan.Providers && r.Sites == 0; provider++ {
 		driver := generator.Driver(provider)
 		if r.wrap != nil {

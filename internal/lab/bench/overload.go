@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/lab/bench/hog"
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/lab/bench/waits"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
+	"github.com/reprise-grid/reprise/internal/lab/hog"
 )
 
 // recoveredWait is the route p99 within which a second counts as recovered.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/lab/bench/hog"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
 )
 
@@ -58,19 +57,6 @@ func (g *Generator) play(ctx context.Context, index int) {
 			g.fail(fmt.Errorf("the hog: %w", err))
 		}
 	}
-}
-
-func (g *Generator) playHog(ctx context.Context, e workload.Event) error {
-	researcher, err := grant(ctx, g.operator, "hog")
-	if err != nil {
-		return err
-	}
-	h := hog.New(researcher)
-	defer g.note(func(o *Outcome) { o.Hog = new(h.Tally()) })
-	if e.Kind == workload.HogStarts {
-		return h.Start(ctx, e.Arg, e.End()-g.clock.now())
-	}
-	return h.Send(ctx, e.Arg, e.End()-g.clock.now())
 }
 
 // read follows the telemetry of one random job after another, from now on.

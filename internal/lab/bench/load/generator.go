@@ -64,6 +64,9 @@ func (s *shared) outside(job uint64) bool {
 // Generator offers one workload, once.
 type Generator struct {
 	*shared
+	// Binary is the reprise executable, which runs the hog.
+	Binary string
+
 	roster      *roster
 	providers   []*provider
 	clients     *clients

@@ -5,9 +5,9 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/lab/bench/hog"
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/lab/bench/waits"
+	"github.com/reprise-grid/reprise/internal/lab/hog"
 )
 
 // Outcome is all that the generator did and saw.

@@ -46,6 +46,13 @@ Gateways are stand-ins without a door, so their rulings and rates are left to th
 
 A failed `Send` may be saved in part, and a gateway turns a flood's messages away unread. So for messages the audit demands only that none is lost or doubled.
 
+One whole run, of 100 s with all its processes on three cores, passed ten of the eleven checks. `timing` failed twice, and neither cause was traced:
+
+- The first flood of starts stalled a bystander's route for 1.7 s. The other three floods stalled them for 0.3 to 0.9 s.
+- In the first flood of messages, 158,000 of 8.2 million were accepted and none refused. The rest timed out or were cut short, either at the gateways or in the starved hog.
+
+It has not been run on an idle machine with more cores.
+
 ## The hog's process
 
 `--hog-messages` used to measure the generator. Some 3,000 HTTP/2 streams in its process starved the simulated devices, and routes waited 3 to 4 s with most cores idle. The hog now runs as a child, which gets its order on standard input and prints each request's record.

@@ -59,6 +59,11 @@ A gateway would have found no job, and told its client to retry. The minute of t
 
 **Floods in the simulator showed three more holes.** A window at its least promised a pace 16 times too quick, so refusals came after 2 s and not at once; it now goes by its last batch. In 5 ms without word from the workers, the window of messages grew twentyfold; it now doubles once in 50 ms. And a repeat of saved messages was refused when there was no room to wait. These and the last fix came after the figures below.
 
+**Bursts that the cluster could carry were refused.** With node faults, `corvane`'s submissions had a p99 of 2.9 to 3.3 s, where they had had 139 to 171 ms. By our reading, a late trickle shrank the window, the next burst was judged by that pace, and its times to retry reached 2 s.
+Three changes went in together. Only a window that is half in use shrinks. Starts are refused only once their line has waited 250 ms. And no time to retry is longer than its owner's refusals have lasted.
+In two unchecked runs of 20 s the p99 was then 85 and 75 ms, with no refusal, and routes' 23 and 21 ms. In one of `rush-hour`, submissions' was 1.7 s, and routes' 211 ms.
+Since those runs, a late trickle also counts if the window has filled behind it. A least window of 128 starts gave `corvane`'s submissions 54 and 39 ms, but `rush-hour`'s 2.4 s and its routes 372 ms, so 32 stays.
+
 **A longer goal buys little.** With 60 ms of queueing for starts, and 90 for the others, the overload below made 8,260 starts a second in place of 7,210, and its routes' p99 was 769 ms in place of 323. On five shared cores it made 2,680 in place of 1,810. The shorter one stays.
 
 **`--hog-messages` measured the generator,** until the hog got [a process of its own](checking-overload.md#the-hogs-process).
@@ -100,7 +105,7 @@ So there are fewer mechanisms, and more code. Joining, the queues' heap and the 
 
 - Results cannot be refused or paced, so overload by devices is still shed only through later windows. Three times the capacity in messages was not measured again.
 - A hog's messages are taken until its cells' backlog is rationed, or fills a shard's 4 MiB. On five shared cores, bystanders then waited over a second.
-- When messages make the workers late, starts shrink to their least, whoever sent the messages. That is the likely cause of `rush-hour`'s long submissions; it was not traced.
+- When messages make the workers late, starts shrink to their least, whoever sent the messages. That may be why `rush-hour`'s submissions are still long; it was not traced.
 - A refusal still costs a gateway about 45 µs. On five cores shared with the generator, 10,000 of them a second left 1,150 starts, where 3,000 are possible.
 - A gateway that has just refused a researcher's messages turns the next away unread, repeats included. Limits on open requests can refuse a repeat too.
 - Overload can still fail the fifth check, which allows 5% of devices' time to be idle. Of three checked runs of `start-storm --scale 0.15 --duration 12 --surge-starts 8`, on five cores of a machine at a load of 145, one passed all six. The others failed one check each, and idled 7% and 12%. Those runs made 1,000 to 1,350 starts a second.

@@ -18,13 +18,14 @@ const longestHint = 2 * time.Second
 // A ruling is a leader's refusal of one owner's work. While it holds, the gateway gives it too, and spends nothing on that work.
 type ruling struct {
 	busy producer.BusyError
-	// next is the latest time to retry that has been given out.
-	until, next time.Time
+	// next is the latest time to retry that has been given out, and since is when this spell of refusals began.
+	until, next, since time.Time
 }
 
 // refuse gives each caller a later time than the last, so that they come back at the pace of the owner's turns.
+// That pace may be a passing one, so none waits longer than the spell has lasted.
 func (v *ruling) refuse(now time.Time) error {
-	wait := min(max(v.until.Sub(now), v.next.Sub(now)+v.busy.RetryGap), longestHint)
+	wait := min(max(v.until.Sub(now), v.next.Sub(now)+v.busy.RetryGap), max(producer.RetryAfter, now.Sub(v.since)), longestHint)
 	v.next = now.Add(wait)
 	return overloaded(wait, v.busy)
 }
@@ -48,6 +49,9 @@ func (d *door) heedForStarts(caller access.Caller, err error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v, now := &d.allowanceOf(caller).starts, time.Now()
+	if now.Sub(v.until) > 2*longestHint {
+		v.since = now
+	}
 	v.busy, v.until = busy, now.Add(producer.RetryAfter)
 	return v.refuse(now)
 }

@@ -28,7 +28,14 @@ func hintOf(err error) time.Duration {
 func TestALeadersRefusalHoldsForItsOwnerAloneAndSpacesTheRetries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, ada := newDoor(), access.Caller{User: "ada"}
-		last := hintOf(d.heedForStarts(ada, producer.BusyError{RetryGap: 100 * time.Millisecond}))
+		busy := producer.BusyError{RetryGap: 100 * time.Millisecond}
+		for range 10 {
+			if hint := hintOf(d.heedForStarts(ada, busy)); hint != producer.RetryAfter+time.Millisecond {
+				t.Fatalf("as refusals begin, the time to retry is %v", hint)
+			}
+		}
+		time.Sleep(longestHint)
+		last := hintOf(d.heedForStarts(ada, busy))
 		for range 30 {
 			next := hintOf(d.mayStart(ada))
 			if last < producer.RetryAfter || next != min(last+100*time.Millisecond, longestHint+time.Millisecond) {

@@ -36,8 +36,8 @@ type offer struct {
 	repeats []offerName
 
 	// line is set while it waits.
-	line    *line
-	expires time.Duration
+	line   *line
+	heldAt time.Duration
 }
 
 type offerName struct {

@@ -91,16 +91,21 @@ func (q *queue) rerank(l *line, rank uint64) {
 
 // overdue takes an offer that has waited too long, or returns nil. The oldest of all is the first of its line.
 func (q *queue) overdue(now time.Duration) *offer {
+	if q.waited(now) <= holdFor {
+		return nil
+	}
+	return q.pop(q.arrivals[0].line)
+}
+
+// waited returns how long the oldest offer has, or 0.
+func (q *queue) waited(now time.Duration) time.Duration {
 	for ; len(q.arrivals) > 0; q.arrivals = q.arrivals[1:] {
 		if o := q.arrivals[0]; o.line != nil && q.lines[o.line.name] == o.line {
-			if now <= o.expires {
-				return nil
-			}
-			return q.pop(o.line)
+			return now - o.heldAt
 		}
 		q.arrivals[0] = nil
 	}
-	return nil
+	return 0
 }
 
 // byRank implements heap.Interface.

@@ -66,8 +66,8 @@ type turns struct {
 	queue
 	window
 	serving uint64
-	// warnAt is when a refusal may next be logged.
-	warnAt time.Duration
+	// A refusal shows the line to be slow until slowUntil. warnAt is when one may next be logged.
+	slowUntil, warnAt time.Duration
 }
 
 // goal is how long a class's work may take from its admission to its end.
@@ -134,7 +134,9 @@ func (d *Desk) takeTurn(o *offer) {
 	if d.join(o) {
 		return
 	}
-	if wait, gap := d.prospect(o); terms[o.class].isNew && wait > soon {
+	// A burst of starts finds a window that has yet to grow, and is small in bytes. So the line must have proved slow.
+	proved := o.class != starts || t.waited(d.env.Uptime()) > soon/2 || d.env.Uptime() < t.slowUntil
+	if wait, gap := d.prospect(o); terms[o.class].isNew && proved && wait > soon {
 		d.refuseNew(o, gap)
 	} else if d.hold(o, t.lines[o.turn]) {
 		t.push(o.turn, o, t.serving)
@@ -160,7 +162,8 @@ func (d *Desk) refuseNew(o *offer, gap time.Duration) {
 	if d.answerIfSaved(o) {
 		return
 	}
-	if t, now := &d.turns[o.class], d.env.Uptime(); now >= t.warnAt {
+	t, now := &d.turns[o.class], d.env.Uptime()
+	if t.slowUntil = now + soon; now >= t.warnAt {
 		t.warnAt = now + warnEvery
 		d.env.Log().Warn("the cluster is "+what+" as fast as it can, so some are refused", "lane", d.log.Lane, "owner", o.turn.owner, "owners", len(t.lines), "window", t.size)
 	}

@@ -157,6 +157,28 @@ func TestAnOverloadGoesAtTheGridsPaceWhateverAStartCosts(t *testing.T) {
 	}
 }
 
+func TestABurstThatTheGridCanCarryIsTakenWholeAfterALateSpell(t *testing.T) {
+	for _, trickle := range []int{1, 50} {
+		r := newRig(model.ControlLane, 50*time.Microsecond)
+		for range 20 {
+			r.flood("ada", trickle)
+			r.seal(time.Duration(100/trickle+40) * time.Millisecond)
+		}
+		first := r.lastID + 1
+		for n := range 3000 {
+			r.flood(fmt.Sprint("student-", n%500), 1)
+		}
+		for range 50 {
+			r.seal(0)
+		}
+		for id := first; id <= r.lastID; id++ {
+			if !r.admitted(id) {
+				t.Fatalf("after a trickle of %d, start %d has not had its turn in half a second: %v", trickle, id-first, r.refusals[id])
+			}
+		}
+	}
+}
+
 func TestAFloodOfStartsHoldsUpNoOtherOwnerAndNoRunningJob(t *testing.T) {
 	r := newRig(model.ControlLane, 100*time.Microsecond)
 	var others []uint64
@@ -212,12 +234,14 @@ func TestStartsGiveWayToLateWorkersAndCancellationsDoNot(t *testing.T) {
 
 func TestARepeatJoinsItsRequestThroughAnyGateway(t *testing.T) {
 	r := newRig(model.ControlLane, 100*time.Microsecond)
-	r.flood("ada", 1000)
+	r.flood("ada", 4000)
 	repeats := []uint64{r.submit(1, "ada", "once")}
-	r.flood("ada", 10_000) // New ones are refused from here on.
 	total := 0
-	for epoch := range 80 {
-		repeats = append(repeats, r.submit(1+epoch%5, "ada", "once"))
+	for epoch := range 200 {
+		if epoch < 80 {
+			r.flood("ada", 300) // Some of these are refused while it waits.
+			repeats = append(repeats, r.submit(1+epoch%5, "ada", "once"))
+		}
 		work, _ := r.seal(0)
 		total += work
 	}

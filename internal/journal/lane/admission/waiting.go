@@ -38,7 +38,7 @@ func (d *Desk) hold(o *offer, l *line) bool {
 		d.refuseBusy(o)
 		return false
 	}
-	w.bytes, o.expires = w.bytes+o.bytes, d.env.Uptime()+holdFor
+	w.bytes, o.heldAt = w.bytes+o.bytes, d.env.Uptime()
 	if !o.ordered() && o.id != 0 {
 		w.names[o.offerName] = true
 	}

@@ -67,7 +67,14 @@ func (w *window) finish(position uint64, lag, goal, now time.Duration) {
 		// Quick work shows little of how much more there is time for, so it at most doubles the window.
 		w.took = max(now-b.began, goal/4)
 		if fits := int(int64(b.ahead) * int64(goal) / int64(w.took)); w.took > goal {
-			w.size = max(w.least, min(w.size, fits))
+			// A trickle is late for other reasons, and says nothing of a burst. It counts only if the window has filled behind it.
+			used := b.ahead
+			if 2*used < w.size {
+				used = b.taken + w.taken
+			}
+			if 2*used >= w.size {
+				w.size = max(w.least, min(w.size, int(int64(used)*int64(goal)/int64(w.took))))
+			}
 		} else if fits > w.size && now >= w.growsAt {
 			w.size, w.growsAt = min(fits, 2*w.size), now+w.growEvery
 		}

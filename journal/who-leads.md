@@ -41,7 +41,7 @@ The wait has floors, each from a run or test that failed without it, and most ol
 
 The first replica in the topology is handed the lead once, when the lane begins or it is newly named. A node that comes back gets a lead only if it has more room, or the zone needs it.
 
-**A handover** names the leader's last entry, and the successor stands once it holds that. Raft's own invitation waits for the successor's sync and answer, and remains as the fallback.
+**A handover** names the leader's last entry, and the successor stands once it holds that. Raft's own invitation waits for the successor's sync and answer, and remains as the fallback. If both fail, the leader stands again, [after the others if it is slow](bugs/a-failed-handover-excused-a-slow-leader.md).
 
 ## What it replaced
 

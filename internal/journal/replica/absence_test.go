@@ -240,8 +240,10 @@ func TestOperatorNamesWhatWasLostInAPowerCut(t *testing.T) {
 				c := warm(t, 1, replicas, withWorkers)
 				backups, lost, left := c.backUp(), c.founders[:gone], c.founders[gone:]
 				c.sim.Run(attestEvery + quietBeat)
-				// With two gone, those are a majority, so nothing is promised of an entry that only they hold.
-				c.await(time.Second, "a moment between entries", func() bool { return c.host(left[1], 0).index == c.leader(0).last.index })
+				if gone == 2 && fate == "rolled back" {
+					// The three are a majority, so nothing is promised of an entry that only they hold.
+					c.await(time.Second, "a moment between entries", func() bool { return c.host(left[1], 0).index == c.leader(0).last.index })
+				}
 				c.cutPower()
 				befall(c.sim.Node(left[0]), backups[left[0]])
 				c.start(slices.Concat(left, c.witnesses)...)

@@ -54,6 +54,16 @@ func (g *Group) handOver(successor model.NodeID, memory leads.Memory) {
 	}
 }
 
+// abandonHandover stands again at once, unless this leader is slow and its successor still answers.
+// Elected again, it would take its delay for load that a move had not cured, so the others go first.
+func (g *Group) abandonHandover() {
+	yields := g.handover.memory.Uncured[leads.Slow] > 0 && g.following(g.peer(g.lead.successor))
+	g.stepDown("the next leader did not take over")
+	if g.vote.at = g.now; yields {
+		g.vote.at += g.grace() + 4*staggerStep
+	}
+}
+
 func (g *Group) receiveHandover(p *peer, term uint64, m *meshpb.Handover) {
 	if p.node != g.leader || term != g.term {
 		return

@@ -120,8 +120,7 @@ func (g *Group) checkLeadership() {
 	lead := &g.lead
 	g.yieldToPrevious()
 	if lead.successor != 0 && g.reached(lead.handoverBy) {
-		g.stepDown("the next leader did not take over")
-		g.vote.at = g.now
+		g.abandonHandover()
 		return
 	}
 	if lead.successor == 0 {

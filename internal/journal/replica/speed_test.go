@@ -103,17 +103,19 @@ func TestLeaderThatIsSlowerThanItsPeersHandsOver(t *testing.T) {
 // It also shows that lost can count.
 func TestASlowLeaderIsReplacedThoughItsInvitationsAreLost(t *testing.T) {
 	t.Parallel()
-	c := realistic(t, 1, 2*ms)
-	c.sim.Filter = func(_, _ actor.Addr, msg any) bool {
-		return direct(msg).GetHandover() == nil && direct(msg).GetRaft().GetType() != int32(raftpb.MsgTimeoutNow)
-	}
-	old := c.steadyLeader()
-	c.sim.Node(old.self).SendDelay = 60 * ms
-	c.await(time.Second, "a new leader", func() bool { return c.leader(0) != nil && c.leader(0) != old })
-	next := c.leader(0)
-	c.sim.Isolate(next.self)
-	if c.sim.Run(time.Second); next.lost() == 0 {
-		t.Error("a leader that was cut off lost nothing, so a handover proves nothing")
+	for _, delay := range []time.Duration{20 * ms, 60 * ms} {
+		c := realistic(t, 1, 2*ms)
+		c.sim.Filter = func(_, _ actor.Addr, msg any) bool {
+			return direct(msg).GetHandover() == nil && direct(msg).GetRaft().GetType() != int32(raftpb.MsgTimeoutNow)
+		}
+		old := c.steadyLeader()
+		c.sim.Node(old.self).SendDelay = delay
+		c.await(time.Second, fmt.Sprint("a new leader, for a delay of ", delay), func() bool { return c.leader(0) != nil && c.leader(0) != old })
+		next := c.leader(0)
+		c.sim.Isolate(next.self)
+		if c.sim.Run(time.Second); next.lost() == 0 {
+			t.Error("a leader that was cut off lost nothing, so a handover proves nothing")
+		}
 	}
 }
 

@@ -106,6 +106,18 @@ func TestTheLeadStaysInThePreferredZoneWhileThatIsUp(t *testing.T) {
 	}
 }
 
+func TestAnotherNodeOfThePreferredZoneLeadsInPlaceOfOneWhoseDiskFails(t *testing.T) {
+	t.Parallel()
+	for name, sicken := range sicknesses {
+		c := warm(t, 1, 5, func(c *cluster) { c.started = func(g *Group) { g.SetPreferred(node(1), node(1), node(4)) } })
+		c.await(5*time.Second, "the first leader", func() bool { return c.ledBy(node(1)) })
+		sicken(c.sim.Node(node(1)).Disk())
+		if c.sim.Run(10 * time.Second); !c.ledBy(node(4)) {
+			t.Errorf("a disk %s, and the other node of its zone does not lead", name)
+		}
+	}
+}
+
 // The planted bug is a successor that waits for Raft's own invitation.
 func TestAHandoverTakesThreeRoundTrips(t *testing.T) {
 	t.Parallel()

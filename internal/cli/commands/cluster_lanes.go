@@ -37,7 +37,8 @@ func newLaneCommands() []*cobra.Command {
 	})
 	replicas := patient(&cobra.Command{
 		Use:     "replicas LANE NODE...",
-		Short:   "Choose the journal nodes that replicate a lane; the first leads",
+		Short:   "Choose the journal nodes that replicate a lane",
+		Long:    "Choose the journal nodes that replicate a lane. A node that is newly put first is handed the lead, unless it is slow\nor outside the preferred zone. The lead may move on to a node with more room.",
 		Example: "  reprise cluster replicas 0 journal-1 journal-2 journal-3 journal-4 journal-5",
 		Args:    cobra.MinimumNArgs(2),
 	}, func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {

@@ -106,3 +106,35 @@ A third reader took the last changes.
 | The rolling upgrade runs alone, and the crash trials on more clusters | As strict | Faults, limits and assertions are the same. The upgrade meets less contention. |
 | The page's test keeps its crash mark outside the script's folder | As strict | A resume no longer sees the folder as the crash left it. |
 | The outside checker's scripts run in a folder of their own | A narrower workload | The old layout, among the nodes' data, found a refused resume. Undo this before the next check. |
+
+### Since 6c2ed214
+
+A fourth reader (a model) read every changed or deleted test and checker.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `TestOperatorNamesWhatWasLostInAPowerCut` waits for a fourth replica to have the last entry | The old was wrong in one case; **restored** in eight | Without the wait, one case loses entry 225, which only the two lost nodes and the rolled-back one held. Three stale disks of five are beyond the promise. The others need no wait. |
+| `TestAnUnheardLeaderCommitsNothingThatACensusMissed` waits before its backup | As strict | Without that, B is an entry behind and has no leader to ask, so the story never begins. The planted bug is still caught. |
+| A leader that does not hand over had 60 ms of delay, not 20 | **Restored** | With 20 it [kept the lead](bugs/a-failed-handover-excused-a-slow-leader.md), which is fixed. |
+| That test loses the leader's invitations, and no longer the followers' requests | **Still looser**, by a rule | Followers no longer judge. A leader that never tries to hand over, as one of the last release may not, stays with a delay of 20 ms. It went with 40. |
+| Five tests no longer await the lead's return, or name the node anew for it | Looser by a rule | A lead does not go back unasked. Two now demand that, and the limits on stalls are the same. |
+| `TestFailuresDoNotDelayAdvice` no longer checks that failures lengthen other waits | Looser by a rule | Each reason has its own count. The 250 ms stay. |
+| The test of a failing disk in the preferred zone was deleted | **Restored** | Its successor had only a crash. It is back among the replicas' tests, for three kinds of failure, and passes. |
+| The table of moves that relieve a busy node became rows of `TestWhoShouldLead` | **Still looser** in one row | No test now shows that a drained node which is still a replica is given no lead. |
+| An agent's word may move no lead | Stricter | It could make ten terms. |
+| Three simulated tests and two checkers wait 14 s for a silence, not 5, and one cut lasts 13 s, not 7 | As a new rule demands | With the old times no silence would begin, and they would check nothing. |
+| The grid's script refunds 1.88 s more | As a new rule demands | The same 14 s. |
+| A window may be opened by a second incarnation | Looser by a rule | Only once its holder has named it in a handover. |
+| Some seeds draw rival agents in place of twins | **Restored** | That could change the play of 21 seeds that once failed. Those that draw rivals now also run without, and pass. Seeds that draw a flood, and the grid's mixer, still draw other plays than before. |
+| A queued command's test awaits its successor's holding, and not a fault | As strict | A handover raises none. The runs are counted as before. |
+| The benchmark's fourth check accepts a lapse if a device was held for another window, or a shorter window than 20 ms was lost whole | The old was wrong | Those are true losses, which it could not see. But only idle time counts against the fifth check, so nothing limits time that went to another window. In a checked run on starved cores, 174 of 5,501 windows counted as lost, so it does not accept everything. |
+| It also counts the begun part of a released window | Partly **restored** | It did so for one that had been revoked before, whose time was rightly another's. |
+| The tests of the gateway's fixed paces and of each epoch's quotas are gone | Looser by a rule | The paces went too. Order, turns and a bystander's wait are demanded against a modelled grid. |
+| A stopped grid host held up no crossings for long | Partly **restored** | The successor covered only semantics 6. Another test now has the way round it before the switch, though neither runs a lane. |
+| A distant archive is timed, and its round trips no longer summed | As strict | The 5 ms and 1 s stay, and the mark is gone. |
+| A node's disk must be empty only after a later span was asked for | Looser by a rule | The note of a departure stays until then, and must still go. |
+| A device's crash counts the commands that ran, and not those sent | Looser by a rule | Some are sent ahead and revoked unrun. The bound is the same. |
+| The test of finding runs books 30 s, not 1 | Looser in time | It injects no fault, and asserts nothing about windows. |
+| The test of a moved folder copies it, and lost its mark | Stricter | It has six variants, and another test renames. |
+
+The other changes add checks, remove marks, or adapt a set-up.

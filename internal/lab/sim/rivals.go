@@ -74,7 +74,7 @@ type (
 )
 
 func (w *world) hasRivals() bool {
-	return w.rivalled || w.seed >= firstRivalSeed && w.seed%rivalsEvery == 4 && !w.calm && w.rules == rules.Latest() && !w.cutsOneSide() && !w.losesAMachine() && !w.grows()
+	return w.rivalled || !w.unrivalled && w.seed >= firstRivalSeed && w.seed%rivalsEvery == 4 && !w.calm && w.rules == rules.Latest() && !w.cutsOneSide() && !w.losesAMachine() && !w.grows()
 }
 
 // startRivals follows each start of the agent's node, which all the machines fail with.

@@ -51,6 +51,13 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 				if result := Run(seed, nil); len(result.Violations) > 0 {
 					t.Error(result.Violations)
 				}
+				// Most of these failed before any agent had rivals, which change the play.
+				if w := newWorld(seed, nil); w.hasRivals() {
+					w.unrivalled = true
+					if result := w.run(); len(result.Violations) > 0 {
+						t.Error("without rivals:", result.Violations)
+					}
+				}
 			})
 		}
 	}

@@ -50,9 +50,9 @@ type world struct {
 	journals []*journalMachine
 	workers  []*simnet.Node
 	agents   []*simnet.Node
-	// rivals are the machines of the first agent, if it has several. rivalled has it so whatever the seed.
-	rivals   *rivals
-	rivalled bool
+	// rivals are the machines of the first agent, if it has several. rivalled has it so whatever the seed, and unrivalled not.
+	rivals               *rivals
+	rivalled, unrivalled bool
 	// managers has each worker's latest.
 	managers map[model.NodeID]*worker.Manager
 	// forgetful are the minority of journal nodes whose disks may lose confirmed writes.

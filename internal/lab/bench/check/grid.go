@@ -245,12 +245,17 @@ func (g *gridLog) move(device int, to window, now int64) {
 
 // takeBack ends a window now, and reports whether it was granted and not yet over.
 func (g *gridLog) takeBack(device int, w window, now int64) bool {
-	at, found := slices.BinarySearchFunc(g.windows[device], w.start, startOf)
-	if !found || g.windows[device][at] != w {
-		return false
+	at, granted := g.find(device, w)
+	if granted {
+		g.windows[device] = slices.Delete(g.windows[device], at, at+1)
 	}
-	g.windows[device] = slices.Delete(g.windows[device], at, at+1)
-	return w.end > now
+	return granted && w.end > now
+}
+
+// find returns a window's place in its device's list.
+func (g *gridLog) find(device int, w window) (at int, granted bool) {
+	at, found := slices.BinarySearchFunc(g.windows[device], w.start, startOf)
+	return at, found && g.windows[device][at] == w
 }
 
 // fault compares the jobs that a fault lists as affected with those that the format's rules name.

@@ -82,9 +82,9 @@ func (g *gridLog) retire(device int, now int64) {
 	g.windows[device], g.ended[device] = windows, ended
 }
 
-// keepBegun keeps as much of a window that is given up as a lapse may yet name.
+// keepBegun keeps as much of a window that is given up as a lapse may yet name. One that was revoked before had no time to lose.
 func (g *gridLog) keepBegun(device int, w window, now int64) {
-	if now-w.start >= min(leastLoss, w.end-w.start) {
+	if _, granted := g.find(device, w); granted && now-w.start >= min(leastLoss, w.end-w.start) {
 		w.end = min(w.end, now)
 		g.ended[device] = append(g.ended[device], w)
 	}

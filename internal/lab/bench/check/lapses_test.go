@@ -32,3 +32,17 @@ func TestAWindowThatOpensOnTimeExplainsNoLapse(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAWindowThatWasStillGrantedIsKeptAtItsRelease(t *testing.T) {
+	const second = int64(time.Second)
+	for _, revoked := range []bool{false, true} {
+		g := &gridLog{windows: make([][]window, 1), ended: make([][]window, 1)}
+		w := window{1, reservation{id: 7}, second, 3 * second}
+		if g.grant(0, w, 0); revoked {
+			g.takeBack(0, w, 0)
+		}
+		if g.keepBegun(0, w, 2*second); (len(g.ended[0]) == 0) != revoked {
+			t.Errorf("revoked: %t; a lapse may name %v", revoked, g.ended[0])
+		}
+	}
+}

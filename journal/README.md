@@ -227,6 +227,7 @@ from, and *early trials* are the measurements behind it.
 | [promise-check-7](promise-check-7.md) | The outside check of the horizon, restores, plans, sign-on and joining |
 | [promise-check-8](promise-check-8.md) | The clients' record under semantics 5 |
 | [promise-check-9](promise-check-9.md) | The outside check of semantics 6, two releases side by side, and which promises changed |
+| [promise-check-10](promise-check-10.md) | The outside check of admission, leads and standbys, and what the longer silence costs |
 | [checker-failures](checker-failures.md) | Six failures of the outside checker, and whether it or the product was wrong |
 | [review](review.md) | What a close reading found that no seed could |
 

@@ -60,3 +60,5 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 [ported-checker.patch](ported-checker.patch) applies to the outside checker and to the case of a long record. It allows for the refund of a late release and for an outcome that died with its agent, and gives the case time ([checker-failures](../checker-failures.md)).
 
 [upgrade-checker.patch](upgrade-checker.patch) applies to the outside checker after [ported-checker.patch](ported-checker.patch). It adds scenarios in which two releases run side by side until `finalize`, and gives scripts a folder of their own ([promise-check-9](../promise-check-9.md)).
+
+[standby-checker.patch](standby-checker.patch) applies after that one. It adds scenarios for drains and standbys, outlasts the longer silence, and takes the scripts' own folder away again ([promise-check-10](../promise-check-10.md)).

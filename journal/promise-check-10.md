@@ -1,9 +1,9 @@
 # The promise check for admission, leads and standbys
 
 The outside checker records what clients send and get back while real nodes fail under load, and holds the record against each promise. Whoever ran it (a model) wrote none of the product.
-Of 46 runs, 44 passed. They had over 1,500,000 acknowledged messages. None showed a loss, a wrong answer or a replay that differed. One that passed showed a regression, in what jobs are told after an agent's death.
+Of 49 runs, 47 passed. They had over 1,700,000 acknowledged messages. None showed a loss, a wrong answer or a replay that differed. One that passed showed a regression, in what jobs are told after an agent's death.
 
-Three scenarios shared six cores, on a machine of 32 at a load of 29 to 327. Each run had a fresh seed, and its data on disk. [standby-checker.patch](experiments/standby-checker.patch) has the changes to the checker.
+Three scenarios shared six cores, on a machine of 32 at a load of 29 to 327. Each run had a fresh seed, and all but those that fill a disk had their data on a real one. [standby-checker.patch](experiments/standby-checker.patch) has the changes to the checker.
 Scripts run beside the nodes' data again, which [the last check](promise-check-9.md) had given up.
 
 ## A dead agent costs more jobs a minute
@@ -132,7 +132,10 @@ In the order of their ends. The `upgrade-*` begin on 794c98bf.
 | `rules-empty` | d8b34a47 | 246097107 | Passed |
 | `selftest-real-loss` | d8b34a47 | 291070719 | Caught its planted loss |
 | `users-elections-3` | d8b34a47 | 449248098 | Passed |
+| `rules-lone` | d8b34a47 | 866204211 | Passed |
+| `rules-partition-3` | d8b34a47 | 490732820 | Passed |
+| `study-stale` | d8b34a47 | 994401903 | Passed |
 
 No run lost unsynced writes: `power-3`, `study-power-4` and `upgrade-power-3` need loop disks, and were left out.
-Of the six sets' 57 scenarios, time left out 13 more: `heavy-5-stale`, `rules-selftest`, `rules-replies`, `rules-partition-3`, `rules-lone`, `rules-drain`, `study-stale`, `study-selftest`, `users-selftest`, `users-late-release`, `users-elections-5`, `users-replies`, `users-runners-mix`.
+Of the six sets' 57 scenarios, time left out 10 more: `heavy-5-stale`, `rules-selftest`, `rules-replies`, `rules-drain`, `study-selftest`, `users-selftest`, `users-late-release`, `users-elections-5`, `users-replies`, `users-runners-mix`.
 Nor does the checker cover scale, speed, S3 or the web page.

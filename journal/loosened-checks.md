@@ -138,3 +138,14 @@ A fourth reader (a model) read every changed or deleted test and checker.
 | The test of a moved folder copies it, and lost its mark | Stricter | It has six variants, and another test renames. |
 
 The other changes add checks, remove marks, or adapt a set-up.
+
+## Tests that CI failed after the standby and the lists
+
+These had no second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers` | The window and the wait before the restart are 9 s longer. | As strict. A start now refunds up to 15 s of silence, not 6, which covered the three seconds that the test counts. |
+| `TestEveryControlInputNamesWhoSentItAndForWhom` | It knows the three new inputs, and saves a drain. | As strict. It does not send the drain through the API. |
+| `test_a_long_routing_has_a_process_of_its_own_...` | Its first circuit is not placed. | As strict. A placed circuit that needs no swap is no longer long. |
+| `test_a_booking_gives_the_rows_that_fit` | 30 rows of 0.1 s may fit in 3 s. It allowed 29. | Looser by one row. The simulated device now keeps its pace exactly, and gave 30 once. |

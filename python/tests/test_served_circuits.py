@@ -58,7 +58,7 @@ def test_a_long_routing_has_a_process_of_its_own_which_ends_with_the_window(monk
     monkeypatch.setattr(Translation, "here", None)
     device = BackendDevice("line", GenericBackendV2(127, coupling_map=CouplingMap.from_line(127), noise_info=False))
     near, far = listing(*[[0, 1]] * 1000), listing(*[[0, 2]] * 1000)
-    routed = device._native(near, "near", True, command(300))
+    routed = device._native(near | {"physical": False}, "near", False, command(300))
     assert (routed.name, routed.count_ops()["cx"], "h" in routed.count_ops()) == ("near", 1000, False)
     with pytest.raises(QiskitError, match="qubits that stay"):
         device._native(far, "far", True, command(300))

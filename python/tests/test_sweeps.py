@@ -97,7 +97,7 @@ def test_a_sweep_outlasts_its_turns_and_pays_for_each_shot_once(client, slow, ro
 def test_a_booking_gives_the_rows_that_fit(client, slow):
     with client.book("quantum", 3) as booking:
         (outcome,) = booking.submit([reprise.Command(SPELL, {"n": range(100)})], shots=100).result(60)
-    assert not outcome.ok and 0 < len(outcome.rows) < 30
+    assert not outcome.ok and 0 < len(outcome.rows) <= 30  # Each takes 0.1 s.
     assert spelt(outcome.rows) == [{n: 100} for n in range(paid(booking.job) // 100)]
 
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/cli/operator"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
@@ -18,6 +19,7 @@ import (
 // nodesOwn are the kinds of control input that no request causes. Their source names the node that sent them.
 var nodesOwn = []protoreflect.Name{
 	"agent_start", "runner", "devices_down", "devices_up", "heard", "divergence", "shed", "overload", "steer", "room", "removed_agents", "loss",
+	"agent_quiet", "handover",
 }
 
 func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
@@ -45,6 +47,11 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	eve := call(t, olga, client.API.CreateToken, &reprisev1.CreateTokenRequest{User: "eve"})
 	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: eve.Info.Id})
 	call(t, olga, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{User: "ida", FreeName: true})
+	// This cluster's agent sends no status, so the test saves what a drain would.
+	asOlga := access.AsHolder(t.Context(), &journalpb.Token{Id: token.Info.Id, User: "olga", Operator: true})
+	if err := c.gateways[0].control(asOlga, &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: new(journalpb.AgentDrain)}}); err != nil {
+		t.Fatal(err)
+	}
 	inherited := pki.HashToken("inherited")
 	if err := c.gateways[0].Inherit(t.Context(), [][]byte{inherited[:]}); err != nil {
 		t.Fatal(err)
@@ -84,6 +91,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 		"submit": forAda, "cancel": byOlga, "finish": byAda, "amendment": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
 		"release": byAda, "horizon": byOlga, "retention": byOlga, "collected": {Node: "journal-1"},
 		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga, "login": byIda, "forget_user": byOlga, "free_name": byOlga,
+		"agent_drain": byOlga,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for i := range kinds.Len() {

@@ -69,7 +69,7 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 	case *journalpb.Control_ChangeTopology:
 		return "change_topology", kind.ChangeTopology
 	case *journalpb.Control_AgentDrain:
-		return "drain_agent", fmt.Sprintf("%s for %d seconds", model.SourceNode(kind.AgentDrain.Incarnation), kind.AgentDrain.Lasts/1e9)
+		return "agent_drain", fmt.Sprintf("%s for %d seconds", model.SourceNode(kind.AgentDrain.Incarnation), kind.AgentDrain.Lasts/1e9)
 	case *journalpb.Control_ControlDevice:
 		return "control_device", kind.ControlDevice
 	}

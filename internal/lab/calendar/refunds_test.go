@@ -77,11 +77,11 @@ func TestARefundBeginsWhenTheDeviceFailed(t *testing.T) {
 func TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers(t *testing.T) {
 	tellWithQuota(t, func(s *story) {
 		s.start("bob", "book('q/0', 100)"+stay, nil)
-		s.start("ada", "book('p/0', 20)"+stay, nil)
+		s.start("ada", "book('p/0', 29)"+stay, nil)
 		s.pass(3)
 		s.Fail("p/0")
 		s.Lateness = 1
-		s.pass(10)
+		s.pass(19) // A start refunds up to 15 s in which its predecessor was not heard.
 		s.StartAgent("p", reprisev1.Domain_DOMAIN_QUANTUM, 2)
 		s.stall(30)
 		s.pass(1)

@@ -29,7 +29,7 @@ A stall of 8 s, an idle epoch and a new connection take up to 10 s, so the hold 
 | Renew the lease only by a journaled heartbeat | It is the same bound, but each idle agent would write to the journal for ever. |
 | **Journal the silence early, and revoke nothing by it** | Chosen. It stops the lease, and any input of the agent undoes it. 2 + 11 = 13 s. |
 
-Devices count as down after 14 s, so that a standby comes first and there is one fault. That is the cost: without a standby, a dead agent's jobs learn of it 9 s later than before. The time is refunded. A command whose window ends in those seconds gets `outcome_unknown` only a minute later.
+Devices count as down after 14 s, so that a standby comes first and there is one fault. That is the cost: without a standby, a dead agent's jobs learn of it 9 s later than before. The time is refunded. A window that starts after the lease has stopped, and ends in those seconds, is [missed](bugs/windows-after-a-dead-agents-lease-waited-a-minute.md). A command of an earlier one gets `outcome_unknown` only a minute later.
 
 ## Handing over
 

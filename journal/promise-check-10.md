@@ -12,7 +12,7 @@ In `standby-harsh` a standby took over 13.4 s after its holder died, as promised
 No check failed. It showed only as a low count of changes of holder.
 
 Those devices' jobs had sent commands for short windows, which ended before the death was noticed. Such a command gets `outcome_unknown` a minute after its window, and a takeover does not hasten that.
-[The design](handover.md) accepts this, but the gap in which it happens grew from 5 to 14 s. So it now reaches windows that start long after the agent's lease ended, whose commands cannot have run.
+[The design](handover.md) accepted this, but the gap in which it happens grew from 5 to 14 s. So it now reaches windows that start long after the agent's lease ended, whose commands cannot have run.
 
 One job booked windows of 0.9 s at stated times, and sent one command for each. Its agent was killed, and started again 16 s later. Times count from the kill, in one run of each commit.
 
@@ -22,7 +22,7 @@ One job booked windows of 0.9 s at stated times, and sent one command for each. 
 | 6, 8, 10 and 12 s | `revoked` after 5, 5, 7 and 9 s | `outcome_unknown` after 66, 68, 70 and 72 s |
 | 15 s | `revoked` after 12 s | `revoked` after 14 s |
 
-Nothing is lost, and the error is not false. But by the manual a session repeats a revoked command by itself, while an uncaught `outcome_unknown` fails a script. It was open when this check ended.
+Nothing is lost, and the error is not false. But by the manual a session repeats a revoked command by itself, while an uncaught `outcome_unknown` fails a script. Such windows [now fail their commands as they end](bugs/windows-after-a-dead-agents-lease-waited-a-minute.md).
 
 ## What failed
 

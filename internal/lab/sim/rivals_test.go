@@ -17,6 +17,13 @@ def operate(role):
         for i in range(60):
             emit("outcome", run(book("p0/q1", 0.5), "short").error or "ok")
         return
+    if role == "booked ahead":
+        begun = now()
+        for after in (3, 8, 10, 12, 22):
+            run(book("p0/q1", 0.5, at = begun + after), "short", wait = False)
+        for i in range(5):
+            emit("outcome", recv(kind = "result").error or "ok")
+        return
     window = book("p0/q1", 100)
     if role == "long":
         for command in ("short", "long", "short"):
@@ -166,4 +173,15 @@ func TestAWindowThatIsTakenOverUnhandedIsNoticed(t *testing.T) {
 	})
 	w.befall(killed, 3*time.Second, 25*time.Second)
 	mustViolate(t, w, Delivery, "twice")
+}
+
+// Only the window that the dead holder's lease still covered is in doubt.
+func TestWindowsThatPassAfterADeadHoldersLeaseFailAtOnce(t *testing.T) {
+	t.Parallel()
+	w := rivalledWorld("booked ahead", reprisev1.OnFault_ON_FAULT_RETRY)
+	w.befall(killed, 3*time.Second, 25*time.Second)
+	got := outcomes(mustKeepPromises(t, w))
+	if got[`"outcome_unknown"`] != 1 || got[`"window_ended"`] != 3 || got[`"ok"`] != 1 || len(w.devices.runs) != 1 {
+		t.Errorf("%d commands ran, and the job had %v", len(w.devices.runs), got)
+	}
 }

@@ -10,6 +10,6 @@
 
 **Test.** `TestACommandIsNotBlamedForItsAgentsPause` and `test_a_command_is_not_blamed_for_its_providers_pause`.
 
-**Cost.** The pipe to a Python provider carries a ping about every 50 ms of a command; either side may be of an earlier release, and then there are none. A device that is not isolated and holds Python's lock looks paused, so its overlong command fails as `window_ended` after three tries, not at the first. An isolated device's process [is pinged too](paused-simulator-blamed-the-command.md).
+**Cost.** The pipe to a Python provider carries a ping about every 50 ms of a command; either side may be of an earlier release, and then there are none. A device that is not isolated and holds Python's lock looks paused, so its overlong command fails as `window_ended` after [three tries](short-turns-used-up-a-commands-tries.md), not at the first. An isolated device's process [is pinged too](paused-simulator-blamed-the-command.md).
 
 **Limit.** `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` is expected to fail. A signal would show that such a provider runs, but not whose call holds the lock, so the commands of its other devices would fail for good. [No observer can decide it](../limits.md#pythons-lock).

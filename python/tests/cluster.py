@@ -174,6 +174,14 @@ class Cluster:
                 self._processes[node].send_signal(signal.SIGCONT)
             self.await_health()
 
+    def starve(self, *nodes: str, stall_s: float, times: int) -> None:
+        """Lets the nodes run for only a moment between stalls."""
+        for _ in range(times):
+            for sign, seconds in (signal.SIGSTOP, stall_s), (signal.SIGCONT, 0.03):
+                for node in nodes:
+                    self._processes[node].send_signal(sign)
+                time.sleep(seconds)
+
     def _kill(self, nodes) -> None:
         for node in nodes:
             self._processes[node].kill()

@@ -611,6 +611,11 @@ def test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused(client, 
     assert "needs more than its window" in outcome.error
 
 
+def test_a_command_that_loses_every_window_is_given_up(client, dial):
+    with client.session("dial/dial", 1) as session:
+        assert session.submit([{"step": 1, "lock": 1.5}], shots=1).result(60)[0].error
+
+
 def test_a_command_is_not_blamed_for_a_lock_that_another_thread_kept_once(client, dial):
     with client.session("dial/dial", 1) as session:
         assert session.submit([{"step": 1, "bystander": 1.5}], shots=1).result(60)[0].error is None

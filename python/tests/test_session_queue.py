@@ -238,6 +238,19 @@ def test_the_command_that_meets_each_windows_end_is_not_given_up(client, admin):
     assert [outcome.error or sum(outcome.counts.values()) for outcome in outcomes] == [3600] * 12
 
 
+def test_a_command_outlasts_short_windows_that_its_agent_sleeps_through(cluster, client, admin):
+    admin.tune("beta/q0", shot_s=0.0001)
+    try:
+        with client.session("beta/q0", 0.3) as session:
+            session.run(BELL, shots=1, timeout=60)
+            batch = session.submit([BELL] * 3, shots=3600)
+            cluster.starve("agent-1", "agent-2", stall_s=0.35, times=8)
+            outcomes = batch.result(120)
+    finally:
+        admin.tune("beta/q0", shot_s=0.000002)
+    assert [outcome.error or sum(outcome.counts.values()) for outcome in outcomes] == [3600] * 3
+
+
 def test_sessions_whose_results_are_unread_keep_few_threads(client, monkeypatch):
     monkeypatch.setattr("reprise._channel._IDLE_S", 0)
     batches, earlier = [], set(threading.enumerate())

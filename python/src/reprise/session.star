@@ -26,6 +26,9 @@
 # Devices that were booked together have a session each. A request's key says which it is for.
 
 ATTEMPTS = 3
+
+# A busy machine can sleep through several short turns. All that a command loses within this time are one attempt.
+STALL_SECONDS = 5.0
 MAX_REPLY_BYTES = 4000000
 PART_BYTES = 1000000
 STREAMED_IN_FLIGHT = 65536
@@ -93,7 +96,7 @@ def begun(task):
     if "done" in task:
         return task
     command = task["command"]
-    task = dict(task, attempts = 0, moves = 0, restarted = False, oversized = False, most = command["shots"], regain = 0, device = None, **no_progress())
+    task = dict(task, attempts = 0, tried = 0.0, moves = 0, restarted = False, oversized = False, most = command["shots"], regain = 0, device = None, **no_progress())
     if "begun" in command:
         task.update(command["begun"], done = command["begun"]["rows"] * command["shots"])
     return task
@@ -408,6 +411,10 @@ def take_outcome(args, request, task, m, error, counts):
         task["singly"] = task["singly"] and (task["spare"] or task["done"] > 0)
     return try_again(args, request, task, value, error, counts)
 
+def is_same_stall(args, task, error):
+    """A device that knows a command to be too long says so, and this error may mean that it never began."""
+    return args["renew"] and error == "window_ended" and task["attempts"] and now() < task["tried"] + STALL_SECONDS
+
 def try_again(args, request, task, value, error, counts):
     """Answers a task whose piece has failed, or returns True if another may work."""
     if error == "outcome_unknown" and runs_once(args):  # it may have run
@@ -415,8 +422,8 @@ def try_again(args, request, task, value, error, counts):
         return False
     if task["done"] > task["before"]:
         task["attempts"] = 0
-    elif counts:
-        task["attempts"] += 1
+    elif counts and not is_same_stall(args, task, error):
+        task.update(attempts = task["attempts"] + 1, tried = now())
     if split(args, request, task, error):
         task["attempts"] = 0
         return True

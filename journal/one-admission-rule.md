@@ -109,3 +109,17 @@ So there are fewer mechanisms, and more code. Joining, the queues' heap and the 
 - A refusal still costs a gateway about 45 µs. On five cores shared with the generator, 10,000 of them a second left 1,150 starts, where 3,000 are possible.
 - A gateway that has just refused a researcher's messages turns the next away unread, repeats included. Limits on open requests can refuse a repeat too.
 - Overload can still fail the fifth check, which allows 5% of devices' time to be idle. Of three checked runs of `start-storm --scale 0.15 --duration 12 --surge-starts 8`, on five cores of a machine at a load of 145, one passed all six. The others failed one check each, and idled 7% and 12%. Those runs made 1,000 to 1,350 starts a second.
+
+## Against the last release
+
+`corvane --duration 15 --node-faults` with five replicas on 32 virtual cores, in turn, with every check passing. "After" has all the changes that came with this rule, and each build used its own generator.
+
+| | 794c98bf | After |
+|---|---|---|
+| Routes' p99, ms | 33, 33, 29 | 30, 22, 23 |
+| Longest route, ms | 71, 66, 89 | 123, 65, 60 |
+| Submissions' p99, ms | 91, 65, 110 | 69, 70, 69 |
+| Cores | 15.6, 15.6, 15.7 | 16.3, 16.4, 16.1 |
+| Peak GB | 9.0, 9.9, 10.3 | 9.9, 10.2, 10.2 |
+
+The extra 0.6 cores are not traced.

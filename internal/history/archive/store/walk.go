@@ -100,6 +100,9 @@ func openListing(root *os.Root, folder string) (*os.File, error) {
 // A write makes its folder first, and a bucket would list nothing until the write has ended.
 func nextObjects(root *os.Root, folder string, dir *os.File, entries int) ([]fs.DirEntry, error) {
 	files, err := dir.ReadDir(entries)
+	if errors.Is(err, fs.ErrNotExist) { // A folder goes with its last object.
+		files, err = nil, io.EOF
+	}
 	return slices.DeleteFunc(files, func(file fs.DirEntry) bool {
 		if file.IsDir() {
 			return holdsNothing(root, path.Join(folder, file.Name()))

@@ -1,0 +1,24 @@
+package store
+
+import "testing"
+
+func TestAFolderThatIsEmptiedWhileItIsListedEndsItsListing(t *testing.T) {
+	objects, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer objects.Close()
+	if err := objects.Write(t.Context(), "files/job/claim", Bytes([]byte("x"))); err != nil {
+		t.Fatal(err)
+	}
+	seen := 0
+	err = objects.Walk(t.Context(), "files/job/", "", func(name string, _ func() int64) {
+		seen++
+		if err := objects.Delete(t.Context(), "files/job/"+name); err != nil {
+			t.Error(err)
+		}
+	})
+	if err != nil || seen != 1 {
+		t.Errorf("the listing gave %d names, and %v", seen, err)
+	}
+}

@@ -1,6 +1,9 @@
 package store
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 func TestAFolderThatIsEmptiedWhileItIsListedEndsItsListing(t *testing.T) {
 	objects, err := Open(t.TempDir())
@@ -14,7 +17,7 @@ func TestAFolderThatIsEmptiedWhileItIsListedEndsItsListing(t *testing.T) {
 	seen := 0
 	err = objects.Walk(t.Context(), "files/job/", "", func(name string, _ func() int64) {
 		seen++
-		if err := objects.Delete(t.Context(), "files/job/"+name); err != nil {
+		if err := errors.Join(objects.Delete(t.Context(), "files/job/"+name), objects.Delete(t.Context(), "files/job")); err != nil {
 			t.Error(err)
 		}
 	})

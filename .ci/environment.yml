@@ -7,6 +7,8 @@ dependencies:
   - mypy
   # The sandbox of scripts.
   - bubblewrap
+  # What installs their packages.
+  - uv
   # Real peers for the tests of the archive and of the metrics.
   - seaweedfs
   - prometheus
@@ -17,9 +19,13 @@ dependencies:
   - hatchling
   - httpx
   - ipykernel
+  - ipython
+  - matplotlib-base
   - nbclient
+  - nbformat
   - numpy
   - pandas
+  - pexpect
   - pip
   - psutil
   - pyarrow

@@ -101,10 +101,15 @@ func (c *course) mayFollow() bool {
 	return !c.due && time.Now().After(c.restsUntil)
 }
 
+// telling is how long a node must have been silent for its calls to leave. In an overload, short silences are common, and each would repeat every open call.
+func (c *course) telling() time.Duration {
+	return min(max(time.Duration(c.latency.Load()), minHedge), maxHedge)
+}
+
 // next returns the node for an attempt now, or -1, and when to ask again.
 func (c *course) next() (endpoint int, wait time.Duration) {
 	now, preferred := time.Now(), c.preferred.Load()
-	if preferred != c.home && (c.due || c.homeNode().silentSince(now.Add(-minHedge))) {
+	if preferred != c.home && (c.due || c.homeNode().silentSince(now.Add(-c.telling()))) {
 		c.home, c.homedAt, c.turn, c.due = preferred, now, int(preferred), !c.open[int(preferred)%len(c.open)]
 	}
 	wait, c.patience = c.patience, backoff.Waits[time.Duration]{First: minHedge, Most: maxHedge}.After(c.patience)
@@ -166,7 +171,11 @@ func (c *course) rest(pause time.Duration) time.Duration {
 type preference struct {
 	context.Context
 	end context.CancelFunc
+	// signals end with it. Every open call waits for that, and they would all contend for the lock of one channel.
+	signals [64]chan struct{}
 }
+
+func (p *preference) ended() <-chan struct{} { return p.signals[rand.N(len(p.signals))] }
 
 // move has the client prefer another node, unless it has moved already.
 func (c *cluster) move(from int32, to int) {
@@ -178,7 +187,13 @@ func (c *cluster) move(from int32, to int) {
 func (c *cluster) announcePreference() {
 	next := new(preference)
 	next.Context, next.end = context.WithCancel(context.Background())
+	for i := range next.signals {
+		next.signals[i] = make(chan struct{})
+	}
 	if last := c.preference.Swap(next); last != nil {
 		last.end()
+		for _, signal := range last.signals {
+			close(signal)
+		}
 	}
 }

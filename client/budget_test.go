@@ -100,3 +100,21 @@ func TestARefusedCallWaitsAsToldAndStaysWithItsNode(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsStayWithANodeThatIsSilentForLessThanAnswersUsuallyTake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, nodes := &cluster{}, newStandings(2)
+		c.announcePreference()
+		c.latency.Store(int64(300 * time.Millisecond))
+		call := c.newCourse(nodes, time.Hour)
+		call.next()
+		nodes[0].hear()
+		c.move(0, 1)
+		for _, want := range []int{-1, 1} {
+			time.Sleep(200 * time.Millisecond)
+			if got, _ := call.next(); got != want {
+				t.Errorf("the next attempt goes to %d, want %d", got, want)
+			}
+		}
+	})
+}

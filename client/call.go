@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -61,9 +62,17 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, nodes []s
 	}
 	attempts, cancel := context.WithTimeout(ctx, c.retryFor+expected)
 	defer cancel()
+	var own *line
+	if _, submits := any(req).(*reprisev1.SubmitRequest); submits {
+		var cause error
+		if own, cause = c.submissions.enter(attempts, caller{c.token, c.user}); cause != nil {
+			return nil, cmp.Or(ctx.Err(), c.gaveUp(cause))
+		}
+		defer own.leave()
+	}
 	var (
 		answers  = make(chan answer, len(apis))
-		moved    = c.preference.Load().Done()
+		moved    = c.preference.Load().ended()
 		course   = c.newCourse(nodes, expected)
 		retries  = retries{client: c}
 		launch   = time.NewTimer(0)
@@ -74,7 +83,7 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, nodes []s
 	for {
 		select {
 		case <-moved:
-			if moved = c.preference.Load().Done(); course.mayFollow() {
+			if moved = c.preference.Load().ended(); course.mayFollow() {
 				launch.Reset(followAfter)
 			}
 		case <-launch.C:
@@ -102,6 +111,9 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, nodes []s
 			pause, err := retries.after(a.endpoint, a.err)
 			if err != nil {
 				return nil, err
+			}
+			if _, refused := retryHint(a.err); refused && own != nil {
+				own.refused(a.err)
 			}
 			// What a node says is of more use than that another is down.
 			if connect.IsWireError(a.err) || !connect.IsWireError(lastSeen) {

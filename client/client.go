@@ -64,11 +64,12 @@ type cluster struct {
 	// replaying counts the open replays, and crowded those that have begun beside another.
 	replaying, crowded atomic.Int64
 	// latency is a moving average of the time to an answer, in nanoseconds.
-	latency  atomic.Int64
-	reached  atomic.Bool
-	counters counters
-	now      atomic.Pointer[reading]
-	growth   atomic.Pointer[string]
+	latency     atomic.Int64
+	reached     atomic.Bool
+	counters    counters
+	submissions lines
+	now         atomic.Pointer[reading]
+	growth      atomic.Pointer[string]
 	// history is the latest that a response has shown.
 	history atomic.Pointer[history]
 }
@@ -94,6 +95,7 @@ func New(config Config) (*Client, error) {
 	c.http = &http.Client{Transport: authorizer{shared, shared.transport, c}}
 	shared.endpoints.Store(shared.newEndpoints(0, config.Endpoints))
 	shared.announcePreference()
+	shared.submissions.of = map[caller]*line{}
 	shared.now.Store(new(reading))
 	shared.history.Store(new(history))
 	shared.growth.Store(&config.Growth)

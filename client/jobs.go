@@ -20,6 +20,7 @@ const (
 // Submit returns the job once it is saved and admitted, or refused. However
 // often the request is retried, there is one job. An empty RequestId is filled
 // in, so submitting the same request again after an error is safe too.
+// Submissions that the cluster cannot take yet wait in the order of their calls, and other callers' do not wait behind them.
 // While the workers have no room, it waits for as long as the context allows; see Waiting.
 func (c *Client) Submit(ctx context.Context, req *reprisev1.SubmitRequest) (*reprisev1.Job, error) {
 	if !utf8.ValidString(req.Source) {
@@ -91,6 +92,15 @@ func (c *Client) Follow(ctx context.Context, id uint64, report func(*reprisev1.J
 func (c *Client) Cancel(ctx context.Context, job uint64) (*reprisev1.Job, error) {
 	return c.hold(job).do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
 		response, err := callControl(ctx, c, minHedge, API.Cancel, &reprisev1.CancelRequest{Job: job})
+		return response.GetJob(), err
+	})
+}
+
+// Confirm lets a job go on that a recovery or restore has set back, or the members of an array or schedule. The job gets the windows that
+// cannot have been open in the lost history. With allowRepeats it gets all, and may book more, so it may repeat commands that have run.
+func (c *Client) Confirm(ctx context.Context, job uint64, allowRepeats bool) (*reprisev1.Job, error) {
+	return c.hold(job).do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
+		response, err := callControl(ctx, c, minHedge, API.ConfirmJob, &reprisev1.ConfirmJobRequest{Job: job, AllowRepeats: allowRepeats})
 		return response.GetJob(), err
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,6 +37,9 @@ const (
 
 // ErrSessionClosed is the error of messages that were unacknowledged when their session was closed.
 var ErrSessionClosed = errors.New("the session is closed")
+
+// ErrFull is the error of TryPost for a message that has to wait. Nothing was queued.
+var ErrFull = errors.New("the session holds too many unacknowledged messages; try again once some are saved")
 
 // Message is one client message.
 type Message struct {
@@ -171,7 +175,7 @@ func (s *Session) Send(ctx context.Context, m Message) error {
 	sent := s.abandonedLike(&m)
 	if sent == nil {
 		sent = &outcome{done: make(chan struct{})}
-		if err := s.post(queuedMessage{Message: m, saved: sent.set, sent: sent}); err != nil {
+		if err := s.post(queuedMessage{Message: m, saved: sent.set, sent: sent}, true); err != nil {
 			return err
 		}
 	}
@@ -187,10 +191,16 @@ func (s *Session) Send(ctx context.Context, m Message) error {
 // returns an error, saved is called once: with nil when the message is saved.
 // saved must not block.
 func (s *Session) Post(m Message, saved func(error)) error {
-	return s.post(queuedMessage{Message: m, saved: saved})
+	return s.post(queuedMessage{Message: m, saved: saved}, true)
 }
 
-func (s *Session) post(m queuedMessage) error {
+// TryPost is Post, but returns ErrFull in place of waiting. A part with a backlog, or in a lane that is down, leaves
+// room for the others, so one goroutine can go on writing to those.
+func (s *Session) TryPost(m Message, saved func(error)) error {
+	return s.post(queuedMessage{Message: m, saved: saved}, false)
+}
+
+func (s *Session) post(m queuedMessage, waits bool) error {
 	if size := m.size() - messageOverhead; size > MaxPayload {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d; split it", size, MaxPayload)
 	}
@@ -200,6 +210,9 @@ func (s *Session) post(m queuedMessage) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.queued > maxQueuedBytes && s.queued > s.roomFor(s.streams[m.Job][m.Part]) {
+		if !waits {
+			return cmp.Or(context.Cause(s.ctx), ErrFull)
+		}
 		s.room.Wait()
 	}
 	if err := context.Cause(s.ctx); err != nil {

@@ -73,3 +73,33 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The credentials of {{ $labels.holder }} expire within 60 days"}
+      # Every control replica counts the same, and the median passes over one that has just restarted.
+      - alert: RepriseReservedTimeLost
+        expr: sum by (provider) (quantile by (provider, cause) (0.5, increase(reprise_reserved_lost_seconds_total[5m]))) > 60
+        labels: {severity: page}
+        annotations: {summary: "The devices of {{ $labels.provider }} have lost {{ $value | humanizeDuration }} of reserved time in five minutes"}
+      - alert: RepriseQueueStranded
+        expr: min by (provider) (reprise_queue_stranded_requests) > 0 unless on (provider) reprise_device_state{state=~"free|reserved"}
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No device of {{ $labels.provider }} is up, and {{ $value }} requests have no other"}
+      - alert: RepriseDeviceDown
+        expr: group by (provider, device) (reprise_device_state{state="down"})
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.device }} is down"}
+      - alert: RepriseLaneAwaitsLost
+        expr: max by (lane) (reprise_replica_awaits_lost) == 1
+        for: 20s
+        labels: {severity: page}
+        annotations: {summary: "Lane {{ $labels.lane }} waits for a node; start it, or if it is gone, run reprise cluster lost"}
+      - alert: RepriseDiskSlow
+        expr: rate(reprise_stage_seconds_sum{stage="log"}[1m]) / rate(reprise_stage_seconds_count{stage="log"}[1m]) > 0.1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "A write to the log of {{ $labels.instance }} takes {{ $value | humanizeDuration }}"}
+      - alert: RepriseArchiveBehind
+        expr: min by (lane) (reprise_replica_archive_lag_seconds) > 300
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "A restore would lose the last {{ $value | humanizeDuration }} of lane {{ $labels.lane }}"}

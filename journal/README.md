@@ -11,12 +11,18 @@ from, and *early trials* are the measurements behind it.
 | [peers](peers.md) | What Restate, JetStream and bare Raft reach, and why only inputs are stored |
 | [lanes](lanes.md) | Why there is no barrier, and what goes into a lane |
 | [spreading](spreading.md) | Steering new jobs, lending workers and moving leads; why a running job keeps its lane; how many lanes |
+| [spreading-under-load](spreading-under-load.md) | Why a lane that outgrew three small workers never recovered |
+| [late-copies](late-copies.md) | Moving the copies of a worker that is late, but not slow |
+| [four-hundred-machines](four-hundred-machines.md) | The runs on a few dozen separate machines |
+| [where-the-time-goes](where-the-time-goes.md) | The runs on 400 machines and at ten times the load, and what makes their tails |
+| [lanes-by-load](lanes-by-load.md) | With how many lanes a cluster begins, and when it adds one |
 | [stamps-or-lockstep](stamps-or-lockstep.md) | Arrival stamps, measured against Calvin's lockstep |
 | [two-copies](two-copies.md) | Two live copies of a cell, measured against one and a checkpoint |
 | [wrong-copies](wrong-copies.md) | Catching a corrupt copy that dies before it is compared, and what waits for the twin |
 | [three-copies](three-copies.md) | Three copies of each part, ties between two, and how the simulator flips bits |
 | [gate](gate.md) | One gate at the lane's leader for every output, and what one worker can still cause |
 | [lane-parts](lane-parts.md) | The lane as packages with one duty each, and the circles of imports |
+| [one-of-each](one-of-each.md) | One back-off, one cache, and how files are replaced |
 | [agreed-checkpoints](agreed-checkpoints.md) | What a checkpoint's digest covers, and who checks it |
 | [one-protocol](one-protocol.md) | Upgrades that roll from the last release, and one switch that ends them |
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
@@ -39,6 +45,8 @@ from, and *early trials* are the measurements behind it.
 | [repair](repair.md) | Replacing a silent journal node, leases to stop, and the model of replacements |
 | [even-lanes](even-lanes.md) | Starting four or six replicas without one, and the designs that the model refuted |
 | [recovery](recovery.md) | One decision for all lanes after a lost majority |
+| [lost-time-alerts](lost-time-alerts.md) | Counting reserved time that was lost, and when that pages |
+| [restore-keeps-the-calendar](restore-keeps-the-calendar.md) | Which windows outlive a restore, confirming the rest, and copying history while serving |
 | [identity](identity.md) | Telling which cluster a folder, a link or an archive is of, and noticing an old image |
 | [founding](founding.md) | Who may found a cluster, and only once |
 | [lineages](lineages.md) | Histories that are compared only for equality |
@@ -141,7 +149,10 @@ from, and *early trials* are the measurements behind it.
 | [scripts](scripts.md) | A Python script as one job: its record, how a request is known again, and making Qiskit repeat |
 | [reading-scripts](reading-scripts.md) | `interrupted`, diff and why for scripts, and the sandbox of a rerun |
 | [same-work](same-work.md) | When a recorded step or a helper's call is used, and how mapped calls and tasks are seeded |
+| [notebooks](notebooks.md) | Cells in the script's own process, and a copy that the host builds |
+| [debugging-scripts](debugging-scripts.md) | pdb on a rerun: the terminal, recorded steps, threads and clocks |
 | [script-folders](script-folders.md) | Every start of a script begins with the files that its job first found |
+| [packages](packages.md) | A script's own packages: a recorded layer over a runner's environment |
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
 | [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |
 | [kept-files](kept-files.md) | What a runner keeps of a script's folder, and how a status learns what the record lacks |
@@ -156,6 +167,8 @@ from, and *early trials* are the measurements behind it.
 | [web](web.md) | Signing in, summaries on the server, and no framework |
 | [manual](manual.md) | Pages for one reader each, and one meaning for each word in the code |
 | [mitigation](mitigation.md) | Readout correction, extrapolation and twirls as sweeps; their error bars and cost |
+| [ibm-runtime](ibm-runtime.md) | IBM's names on the existing primitives; decoupling, twirled samples, and a job's time |
+| [a-wide-noisy-device](a-wide-noisy-device.md) | 156 noisy qubits from Aer, in seconds, with independent shots |
 | [primitives-at-real-sizes](primitives-at-real-sizes.md) | Thousands of terms, gates and pubs, and shots that share a simulation |
 | [cirq](cirq.md) | Why the Cirq sampler writes its own OpenQASM |
 | [waiting-for-a-service](waiting-for-a-service.md) | How a status learns which services owe a job an answer |
@@ -176,10 +189,13 @@ from, and *early trials* are the measurements behind it.
 | [lanes-and-epochs](lanes-and-epochs.md) | One data lane against many, and the epoch length |
 | [wake-ups](wake-ups.md) | Why wake-ups, not work, set the cost of a commit |
 | [commit-path](commit-path.md) | Fewer packets, hops and slow syncs on the way of an input |
-| [running-ahead](running-ahead.md) | Running one copy before the commit, and why crossings to other lanes still wait |
+| [running-ahead](running-ahead.md) | Running one copy before the commit, and why crossings to other lanes wait for it |
 | [one-feed](one-feed.md) | One feed for each worker, lane and beat, and what limits the route |
 | [fence](fence.md) | All copies run ahead of the commit, and a candidate takes their tail back |
+| [wide-lanes](wide-lanes.md) | Running ahead on workers with few shards, without touching the fence |
+| [paying-for-messages](paying-for-messages.md) | A beat that lanes share, resting lanes and quiet gateways |
 | [tuning-the-route](tuning-the-route.md) | What was tried on the new route, and why overload fails the fourth check |
+| [shortcuts](shortcuts.md) | A distant lane's leader counts another's commits itself, which saves a call across lanes a round trip |
 | [leaderless](leaderless.md) | Running ahead everywhere, and workers that order their own inputs, measured in a prototype |
 | [message-cost](message-cost.md) | What a message costs on a worker |
 | [prefetching](prefetching.md) | Prefetch hints and shared scratch space, and why replay is no faster |
@@ -190,10 +206,17 @@ from, and *early trials* are the measurements behind it.
 | [bursts-of-submissions](bursts-of-submissions.md) | Where thousands of submissions at once waited, and where they still do |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |
 | [one-beat](one-beat.md) | One rule for batching, couriers, and what made five replicas slow at ten times the load |
+| [at-the-limits](at-the-limits.md) | The Go client under a flood of submissions, and what stands in the way of each target for overload |
 | [other-workloads](other-workloads.md) | What workloads far from the public three broke |
 | [wide-shapes](wide-shapes.md) | One split job, crowds of processes, and a job's replay in stretches |
+| [gathered-crossings](gathered-crossings.md) | Where a giant job waits, and one crossing for each pair of parts and entry |
+| [less-memory](less-memory.md) | A smaller cache and less garbage, and why a million messages a second do not fit |
+| [room-for-garbage](room-for-garbage.md) | Which nodes need room between collections, why no setting or profile is used, and what stands in the way of each aim |
+| [the-extra-hop](the-extra-hop.md) | Why linked routes had become slower than in the last release, and what services' copies cost |
 | [large-state](large-state.md) | Dividing one machine's memory, pacing the saving of large cells, and huge pages |
 | [short-jobs](short-jobs.md) | Packed vouches, sessions in pages, and a shorter beat |
+| [trickled-writes](trickled-writes.md) | Short jobs' stalls were the log's syncs behind large files, and not the collector |
+| [backing-up-floods](backing-up-floods.md) | Why a gateway stops reading a researcher who repeats blindly |
 | [cost-of-a-job](cost-of-a-job.md) | Where a job's 3 ms go, and why that was not halved |
 | [background-work](background-work.md) | One rule by which catching up, indexes, archiving and replays give way |
 | [catching-up](catching-up.md) | An early checkpoint for a shard that lacks its third copy |
@@ -213,6 +236,8 @@ from, and *early trials* are the measurements behind it.
 | [promise-check-5](promise-check-5.md) | The outside check of the new route, cursors, the queue, scripts and runners |
 | [promise-check-6](promise-check-6.md) | The outside check of files, zones, repair, overload, sweeps and search |
 | [earlier-bugs-checked](earlier-bugs-checked.md) | The cases of earlier bugs under semantics 4: every run, and each port |
+| [fixed-cases](fixed-cases.md) | The cases of earlier bugs under semantics 6, and upgrades from all five releases |
+| [narrowed-promises](narrowed-promises.md) | Which weakened promises are restored, which have a proof, and which have neither |
 | [limits](limits.md), [limits-of-connectors](limits-of-connectors.md) | Proofs of what cannot be fixed |
 | [ci-time](ci-time.md) | Where the tests spent their time, and why they run in two halves |
 | [loosened-checks](loosened-checks.md) | Which changed tests are as strict as before, and which are not |
@@ -224,12 +249,16 @@ from, and *early trials* are the measurements behind it.
 | [slow-machines](slow-machines.md) | Why tests failed under load, and how the checks overlap |
 | [testers-finds](testers-finds.md) | How many bugs each part gave after the fourth release, and how many of them a fix had caused |
 | [finds-after-the-fifth-release](finds-after-the-fifth-release.md) | What testers found in the next fixes, and why their authors had missed it |
+| [finds-of-a-new-user](finds-of-a-new-user.md) | What someone with only the manual tried on the newest features, and how long each took |
 | [promise-check-7](promise-check-7.md) | The outside check of the horizon, restores, plans, sign-on and joining |
 | [promise-check-8](promise-check-8.md) | The clients' record under semantics 5 |
 | [promise-check-9](promise-check-9.md) | The outside check of semantics 6, two releases side by side, and which promises changed |
 | [promise-check-10](promise-check-10.md) | The outside check of admission, leads and standbys, and what the longer silence costs |
+| [promise-check-11](promise-check-11.md) | The outside check of distant lanes, late copies, growth and kept bookings, and a second reading of the checker's ports |
+| [promise-check-12](promise-check-12.md) | The outside check and every audit after the last fixes, and the promises that the rewrite of the manual lost |
+| [promise-check-13](promise-check-13.md) | Heavy lanes, soaks, three sites and the README, and two waits that stay open |
 | [checker-failures](checker-failures.md) | Six failures of the outside checker, and whether it or the product was wrong |
 | [review](review.md) | What a close reading found that no seed could |
 
-[bugs/](bugs) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues), and [workarounds](workarounds.md) what helps.
+[bugs/](bugs/README.md) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues), and [workarounds](workarounds.md) what helps.
 [experiments/](experiments/README.md) keeps the code of the designs that lost, and of fixes that were tried and left out.

@@ -124,7 +124,7 @@ No hour has been run since.
 | A worker's cores | Busy cells get all but one. When a cell is 20 ms behind and losing ground, 85% of them are divided among owners, by a journaled [ceiling](../docs/specification.md#inside-a-cell). The lane's leader grants the pace that two copies can keep. New jobs begin slowly if their owner is short of cores, or starts more cells than there are cores within 250 ms. |
 | A part's backlog | Past a second, its client messages are [rationed](shedding-overload.md), and its owner may wait for new windows. |
 | A worker's buffers | A cell waits with 2 MiB of crossings unstamped, or 32 KiB for the grid. A shard has 32 MiB for those, 64 MiB for unsettled ones, and 4 to 20 MiB for inputs. A worker keeps a quarter of its cells' share in unsettled crossings, and the rest on its disk. Inputs beyond 4 MiB a shard have half of that share between them. |
-| An agent's link and memory | A window gets its [next commands](../docs/providers.md#rules) from a second before its start, and repeats at 512 KiB a second. A job may fill 16 of the agent's 128 MiB. |
+| An agent's link and memory | A window gets its [next commands](../docs/specification.md#an-agents-rules) from a second before its start, and repeats at 512 KiB a second. A job may fill 16 of the agent's 128 MiB. |
 | The grid's memory | Each owner may hold no more than is left of its [room](../docs/specification.md#the-grids-room). While no epoch settles, it keeps every decision. After 6,000 epochs and 128 MiB it refuses submissions, and after a million, epochs last 500 ms. |
 
 ## What owners notice

@@ -57,4 +57,14 @@ It has not been run on an idle machine with more cores.
 
 `--hog-messages` used to measure the generator. Some 3,000 HTTP/2 streams in its process starved the simulated devices, and routes waited 3 to 4 s with most cores idle. The hog now runs as a child, which gets its order on standard input and prints each request's record.
 
-Its first form used the client's own connections, which have no limit on their number, and built each attempt's messages afresh. On three busy cores it grew to 3 GB, and ended a minute late. It now has 16 connections to a node, builds a request once, and keeps a million messages open at most.
+Its first form used the client's own connections, which have no limit on their number, and built each attempt's messages afresh. On three busy cores it grew to 3 GB, and ended a minute late. It now has 16 connections to a node, and all attempts of a request share one encoded body. The benchmark's keeps up to 8,192 requests open, and the audit's 1,048 of messages.
+
+One run each of `corvane --scale 0.1 --duration 15 --hog-messages 3000000`, with all processes on four cores:
+
+| The hog | Its peak memory | Messages attempted, with repeats | Accepted or refused |
+|---|---|---|---|
+| 1,048 open, each attempt encoded | 1.5 GiB | 11 million | 2.0 million |
+| 8,192 open, likewise | Stopped at 4.2 GiB | | |
+| 8,192 open, one body | 1.0 GiB | 24 million | 1.9 million |
+
+The last was starved, and began at most 3,600 requests. So these cores cannot show what the higher bound costs a cluster.

@@ -111,3 +111,9 @@ inputs found no panic and no unsound operation.
 - `cu3` is refused under `hqslib1.inc`, which defines it differently.
 - `reprise circuit` takes bits as `--input s=0b0110`, and refuses digits with a leading zero. `--exact` drops branches below 10⁻¹⁸.
 - A shot of too many operations is refused at once, unless a measurement decides how many there are.
+- Bits that are declared singly print as one register, and bits that are never written are 0.
+- Every `input` needs a value. One that Qiskit renamed also answers to its first name, as `_θ_0_` does to `θ[0]`.
+- `U` has Qiskit's global phase, and `/` in a gate's argument is real division. Your own `gate` takes precedence over a standard one.
+- A circuit may declare 65,536 qubits, and have names of 1,024 bytes and nesting of 2,000, or of 64 for subroutines. Expanding it may take 10 million steps.
+- `--exact` takes 24 qubits, 1 GiB of branches and 128 MiB of outcomes, and as many operations in all as one shot may run.
+- `shots that fit: N` leaves a tenth of the window spare. A streamed command's final `counts` is `None` if it would pass 15 MiB.

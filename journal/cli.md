@@ -4,7 +4,7 @@
 
 Protobuf's own JSON writes 64-bit integers as strings, states as `JOB_STATE_SUCCEEDED`, and a result as JSON inside a string
 inside an object. A script would need three conversions to compare an energy. Hand-written structs for each message would
-fall behind the API. `internal/cli/format` walks the descriptors instead, so a new field appears with no change to a command.
+fall behind the API. `internal/platform/format` walks the descriptors instead, so a new field appears with no change to a command.
 
 ## Commands return when their effect can be seen
 

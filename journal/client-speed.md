@@ -1,9 +1,9 @@
 # Speed of clients' messages
 
 The aim was twice the first release's rates, with the cluster and its callers on the same eight cores. **It is not met.** The Go client's waiting calls
-gained 1.5 to 2.6 times. Plain HTTP is no faster than the release. [Performance](../docs/performance.md#messages-from-clients) has the table.
+gained 1.5 to 2.6 times. Plain HTTP is no faster than the release. [The last section](#messages-from-clients) has the table.
 
-Except in [the last section](#sending-ahead-wasted-half-of-a-flood), runs were on a machine whose other 24 cores were busy: a message cost 200 to 400 µs of processor time, against 143 when it was [idle](client-messages.md#plain-http-did-not-get-faster).
+Except in [one section](#sending-ahead-wasted-half-of-a-flood), runs were on a machine whose other 24 cores were busy: a message cost 200 to 400 µs of processor time, against 143 when it was [idle](client-messages.md#plain-http-did-not-get-faster).
 One build's rate moved by a factor of two within half an hour, so only runs side by side say anything, and none shows less than about 15%.
 
 ## Two different limits
@@ -102,3 +102,21 @@ So a session now stops sending ahead for two seconds after a setback. One or two
 
 A small gap, such as a failover leaves in a light stream, is no setback, since that stream would pay a round trip for each message. Raising the limit would have hidden the waste.
 A refused client still moves on to the next node and its allowance, as the release's did.
+
+## Messages from clients
+
+```sh
+taskset -c 0-7 reprise up --detach
+taskset -c 0-7 go run ./client/bench --jobs 16 --duration 1200ms     # and --callers, --padding or --nodes
+```
+
+The aim is twice the first release's rates, and is missed. These are thousands of messages a second from 256 callers, in three checked runs of each build on an idle machine.
+
+| Way | First release | Second release |
+|---|---|---|
+| HTTP/1.1 and JSON, one message a call | 25, 24, 31 | 24, 32, 31 |
+| Go's `Send` | 50, 42, 50 | 85, 92, 85 |
+| Go's `Post`, with 4,096 replies due | 185, 187, 207 | 195, 264, 224 |
+| The same, with 1,024 due, and messages of 4 KB | 21, 20, 24 | 18, 22, 27 |
+
+For a high rate, put many messages in a call, or use `Post`.

@@ -45,8 +45,14 @@ To time the grid and the catalog alone, we saved the control lane's inputs for 3
 | After | 0.2 | 5,026 | 4.9 | 85 | 127 | 15.3 | 3.0 | None |
 | After | 4.7 | 5,016 | 11.9 | 113 | 364 | 15.2 | 3.0 | None |
 
-The cluster has cores to spare, and its median is low. The p99 comes from stalls of about 100 ms every three seconds, in which the control lane's commits wait though its log does not.
-That is also how often a journal node collects at this rate, so we suspect the collector of the node that leads. It is not shown.
+The cluster has cores to spare, and its median is low. The p99 comes from stalls of about 100 ms every three seconds, in which the control lane's commits wait.
+We suspected the leader's collector, but [it was the disk](trickled-writes.md).
+
+## Measured again
+
+The cost is still 3.0 to 3.1 ms on 32 cores. On five cores that it filled, at 2,000 jobs a second, it was 2.0 ms, with the same work: so about a third is what a machine with spare cores spends on small batches and on waking threads.
+The figure also has each job's share of routes, about one input. Played alone, the grid takes 41 µs a job, of which decoding has 8, a start 7 and bookings 4. The catalog takes 37, of which columns have 13.
+By our estimate, all the small savings in sight come to 5% of the cluster, and three grids and catalogs in place of five to 9%. Neither was built. A half needs fewer journaled steps for each job.
 
 ## Not built
 
@@ -56,6 +62,6 @@ That is also how often a journal node collects at this rate, so we suspect the c
 | Fewer catalogs | Two of five would save 4%. But a submission's retry and a list would then wait for another node, and a failure could leave none. |
 | Columns only when somebody searches | It would save 2%, and the first search would read every job since the last. |
 | Generated encoders and decoders | Protobuf's tables and reflection are about a tenth of all, so this is the largest single gain left. It needs another tool, and two releases must write the same bytes. |
-| Keeping ended jobs encoded | Snapshots and ended jobs are most of the pointers that a journal node marks. This is what we would try next for the p99. |
+| Keeping ended jobs encoded | Snapshots and ended jobs are most of the pointers that a journal node marks. But collections do not set the p99. |
 
 **No run was long.** The grid keeps each request id for ten minutes, which at this rate is three million in every checkpoint. That was not measured.

@@ -37,7 +37,7 @@ On real processes, with every node killed and the control leader left dead, a jo
 
 ## Cost
 
-An even lane survives no more failures while it runs than the odd one below it, and each commit waits for one more disk. So the defaults stay odd, and [the manual](../docs/operations.md#repair) says when to choose which.
+An even lane survives no more failures while it runs than the odd one below it, and each commit waits for one more disk. So the defaults stay odd, and [the manual](../docs/operations.md#how-many-replicas) says when to choose which.
 Six replicas that lose two machines in a power cut still need `cluster lost`. So does any lane that [misses a journal node which is none of its replicas](saved-before-serving.md#what-it-costs), so the whole gain needs a cluster without spares.
 
 ## Second reading

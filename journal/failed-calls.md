@@ -58,4 +58,13 @@ A copy that is not put back now gives its arrays to the pool that the next one d
 | The copies' share of the workers' profile | 8.6% | 4.4% |
 | The collector's | 2.1% | 0.9% |
 
-What is left is reading the array. Only a barrier on writes would save that, and end the bound of 1 MiB. It is still not built.
+What is left is reading the array. Only a barrier on writes saves that.
+
+## The copy that is put off
+
+Arrays change only one element at a time, in four places. So a snapshot now only makes room for an array of 128 words or more, and the machine remembers up to 64 elements that the step overwrites.
+The copy is made after all if the step fails, changes more, frees the array or is saved. That [takes 3 to 4.5% off](the-extra-hop.md#the-services-copies) the cells' time under `corvane`.
+Prices, bounds and saved states are the same, and lists and dicts are still copied at once.
+
+The first plan sent such writes to the interpreter's slow path. That costs more fuel, so a restored machine, which owes no copy, would have diverged. The inner loop therefore remembers them itself.
+300 random programs give the same snapshots and fuel as with copies made at once, and caught five planted faults.

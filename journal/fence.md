@@ -46,7 +46,7 @@ A leader's own slow disk no longer shows in the routes, because neither the feed
 
 ## Limits
 
-- Only a whole entry can be handed back. A worker with at least half of a lane's shards is sent whole entries, for up to twice the bytes. One with fewer gets only its committed inputs. A lane with one replica does not run ahead either.
+- Only a whole entry can be handed back. A worker with at least half of a lane's shards is sent whole entries, for up to twice the bytes. One with fewer is [while links have room](wide-lanes.md), and otherwise gets only its committed inputs. A lane with one replica does not run ahead either.
 - If two workers of a shard are silent for a second, the lane goes on without their promises, or it would accept no input until they returned. Both may then go back, as when a partition leaves them with the old leader.
   If no shard has two promises, no route could end anyway, so the wait is a second for each 16 MiB since the last checkpoint, up to 3 s. After that the mesh gives up their connections.
   With `corvane --scale 0.2` on 8 busy cores, a cut of 1.6 s then stalled routes for 2.3 s instead of 8.8. Letting the copies that go back share one feed, by itself, gave 8.2: they wait for cores.

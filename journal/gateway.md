@@ -93,3 +93,6 @@ An answer counts twice its size while it is sent, or three times as JSON. A conn
 - One `Send` gets at most 32 MiB of replies. Past that it fails with `failed_precondition`, and smaller repeats of the same messages get them. `reprise send --request-id --reply` prints the first reply only once it is verified.
 - Every node holds the last minute's replies, up to 32 MiB, and reads older ones from the listed jobs' logs. A cursor of another lineage gets `data_loss`.
 - A change to a provider counts as one to each of its devices. The actions `fail` and `restore` may leave `replaces` out, and then take effect whenever they arrive. Cancelling and revoking need no version, since neither can be undone.
+- `written` may list 524,288 jobs. A `Replies` stream ends when one of its jobs is unshared. `unavailable` with `Reprise-No-Room` means that an upload of files is being slowed.
+- All that is open at a node may take two fifths of `node_memory_mib`, and one caller half of that. A node pauses a researcher's connections while 256 of their submissions are open or told to wait. The repeat of an accepted submission is never refused for a rate or for overload.
+- The command reads text files as UTF-8, or as UTF-16 with a byte-order mark, with any line ends. Whole numbers in JSON must fit 64 signed bits.

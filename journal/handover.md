@@ -16,7 +16,7 @@ evicted the first. A stall of its link for 8 s revoked all five windows and thre
 | Has died on this machine | Now | The lock on its trace in `/dev/shm` |
 | Has handed over | Now, and its equipment is idle | `Handover` |
 
-All of that is journaled, so the grid's host, which counts silence and tells standbys when to try, can be wrong without harm. A standby's start names the incarnation that it replaces, so of two only one wins.
+A [leap of logical time](bugs/a-leap-of-time-let-two-agents-drive-one-device.md) counts toward none of these. All of that is journaled, so the grid's host, which counts silence and tells standbys when to try, can be wrong without harm. A standby's start names the incarnation that it replaces, so of two only one wins.
 
 ## Why silence has two steps
 
@@ -51,8 +51,8 @@ send a command until it has an outcome, so they send exactly those that have not
 No grid can know whether a dead agent's equipment is still at work. Waiting for the window's end is always safe, but costs an hour's booking for a command of 10 ms, and any window that was granted
 just after the death. Guessing from earlier commands' lengths is no proof. So the provider states `stops_within`. Simulated devices end with their process, and state 0.
 
-The first default was the 5 s that `Run` has always had to return. That would have let a standby, with nobody watching, drive equipment that cannot be stopped. So where a provider has said nothing, a standby waits for the end of each window that
-the lost holder had, or that was given up without its confirming that. An idle device has none. A start without `--standby` keeps the 5 s of earlier releases, or each crash would idle a device for hours. No wait covers equipment that goes on past its window.
+The first default was the 5 s that `Run` has always had to return. That would have let a standby, with nobody watching, drive equipment that cannot be stopped. So where a provider has said nothing, any successor waits for the end of each window that
+the lost holder had, or that was given up without its confirming that. An idle device has none. A start without `--standby` at first kept the 5 s of earlier releases, which [was unsafe](bugs/a-restart-met-running-equipment.md). No wait covers equipment that goes on past its window.
 
 An agent that wakes from a pause used to spare its commands for up to 4 s more. It no longer does, since a standby may have the device. One that stays frozen is [a limit](limits.md#a-frozen-agent).
 

@@ -22,4 +22,6 @@ One thing changed with it: a worker that has been silent for a second gets no ne
 ## Import circles
 
 A journal node is now handed the function that starts its grid, so `journal` imports neither `exec` nor `history`, and `test/layers` holds it to that.
-`history` and `replay` still import each other. The catalog, the keeper and the restore all derive records by replay, so that circle ends only if half of `history` moves.
+`history` and `replay` imported each other too, since the catalog, the keeper and the restore all derive records by replay. The first guess was that half of `history` had to move above `replay`.
+It was less to move what replay needs below both. That is only the interfaces, 420 lines that are now `journal/history`. The debugger and its trials read records, so they went to `history`. Handing replay to the catalog as a function
+would have hidden the circle without ending it. Lower folders had also imported two packages of `cli`, which are now `platform/format` and `api/operator`. `test/layers` refuses a table of allowed imports that has a circle.

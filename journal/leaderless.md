@@ -152,4 +152,4 @@ that pair gets under four round trips. Even so, no design kept the wide route's 
 - **Try its cheap part first.** Much of B's gain seems to come from sending fewer feeds. Giving each lane only one or two workers' first copies would do the same under today's rules. That is not measured.
 - **Add A to B only for clusters that span sites.** There it halves B's linked route.
 
-Today's design stays because it is the only one whose failures are built and tested, and not because it is the fastest.
+[Shortcuts](shortcuts.md) have since given A's hops without its voiding. Today's design stays because it is the only one whose failures are built and tested, and not because it is the fastest.

@@ -60,3 +60,5 @@ a successor loses them. An old agent never confirms: it counts as silent, and it
 - If your job's lane stalls or is down: queued commands still reach their agent for 5 s. After that, or with fewer than two copies of the job up, they fail with `window_ended` as their windows pass.
 - If the cluster holds up a command or outcome while your device stands idle: up to a second of each stall is charged. So is all the time in which your own client is slow or cannot send.
 - A line to the provider that takes over 0.4 s one way can log `agent_silent` faults. A simulated device always finishes its command when news stops.
+- If an agent crashes, or its standby takes over without hearing from it, the windows that are open or start within a second are revoked. Commands that were sent after the last one that it began get `revoked`, and not `outcome_unknown`, if it restarts within a minute with the same `/dev/shm`.
+- A command that finishes although its equipment was told to stop keeps its outcome.

@@ -25,8 +25,11 @@ An agent that is cut off from a leader, and one that ignores it, send the same m
 
 **This is no limit.** It [moves for neither](bugs/an-agent-could-move-a-lead.md), and a follower serves both.
 
+**It is one while a lane has a replica of the last release.** That passes nothing on, and serves an agent only as the leader. If an agent says that it reaches no other kind, it is served by a move or not at all,
+and a cut from the zone that was upgraded first is likelier than a lie. So the lead moves to the old replica, ever more slowly. An old leader also heeds agents by its own rules. Both end with the lane's last old replica, without `finalize`.
+
 ## Posting to a rationed job
 
 A caller that posts faster than a job takes must be held back, be refused, or use unbounded memory. `Post` holds it back, after 64 MiB. Another goroutine can still post to other jobs.
 
-**This proves only that one of the three must happen.** A refusal would leave the same goroutine free to post to healthy jobs. `Post` offers none, and takes no context.
+**This proves only that one of the three must happen.** A refusal would leave the same goroutine free to post to healthy jobs. `Post` cannot refuse, since programs rely on its waiting, so `TryPost` does.

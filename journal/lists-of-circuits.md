@@ -71,7 +71,29 @@ Then, with a plain client and an idle host, three runs in turn:
 | Added to a round of `backend.run`, in ms | 4.6 to 4.8 | 4.6 to 5.1 | |
 | Added to a round of a Sampler, in ms | 7.6 to 8.2 | 6.2 to 6.7 | |
 
-The aims were 1.5 times Aer's time, and 5 ms a round. Wide circuits miss the first; the simulator's one core is the likely cause, but was not profiled. A Sampler's loop misses the second, and still builds its template in each round.
+The aims were 1.5 times Aer's time, and 5 ms a round. Wide circuits missed the first, and a Sampler's loop still misses the second.
+
+## Wide circuits
+
+The simulator made one pass over the state for each of a circuit's 110 gates. With the default noise, 3.4 of 100 shots have a gate's error, and each of those is simulated anew, which Aer without noise is spared. So a circuit cost some 480 passes.
+
+Now gates without controls wait as one matrix for each qubit, no pass visits the amplitudes of qubits that nothing has touched, and flips and phases have shorter sums. An error is one more gate that waits. These were not timed apart.
+Three runs of each in turn, on three cores of a machine at a load of 50 to 90, which Aer had too:
+
+| | Before | After | Aer |
+|---|---|---|---|
+| `lists.py wide`, 200 of 14 qubits, s | 9.1, 8.7, 7.2 | 3.3, 3.3, 3.0 | 3.9 to 4.6 |
+| `BenchmarkLayers`, 14 qubits with `cx`, ms | 29, 26, 34 | 14, 9, 10 | |
+| The same with `crx` | 29, 27, 29 | 15, 10, 11 | |
+| The same with 4 qubits, µs | 34, 33, 46 | 36, 33, 34 | |
+| `BenchmarkSample`, a chain on 16 qubits, ms | 57, 57, 71 | 9.8, 8.5, 9.5 | |
+
+Against Aer on 32 idle cores it was not measured again. Starting a faulty shot from a saved state, in place of the beginning, should halve the rest, and was not built.
+
+## A Sampler's round
+
+On that busy machine, the median processor time of the calling thread was 1.7 ms for a round of `backend.run`, and 3.7 for a Sampler's. Of the difference, 0.6 ms builds the template, 0.3 reads and checks the values, 0.3 encodes and sends the larger request, 0.2 makes the result, and 0.15 is Qiskit's `coerce`.
+A cache of templates and their texts would save at most 1 ms there, or about 0.6 on an idle machine, and so would still miss the aim. It would need an exact test that a circuit is unchanged, whose mistakes would be wrong answers. It was not built.
 
 ## Limits
 

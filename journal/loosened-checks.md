@@ -120,12 +120,12 @@ A fourth reader (a model) read every changed or deleted test and checker.
 | Five tests no longer await the lead's return, or name the node anew for it | Looser by a rule | A lead does not go back unasked. Two now demand that, and the limits on stalls are the same. |
 | `TestFailuresDoNotDelayAdvice` no longer checks that failures lengthen other waits | Looser by a rule | Each reason has its own count. The 250 ms stay. |
 | The test of a failing disk in the preferred zone was deleted | **Restored** | Its successor had only a crash. It is back among the replicas' tests, for three kinds of failure, and passes. |
-| The table of moves that relieve a busy node became rows of `TestWhoShouldLead` | **Still looser** in one row | No test now shows that a drained node which is still a replica is given no lead. |
+| The table of moves that relieve a busy node became rows of `TestWhoShouldLead` | **Restored** | One row was lost. `TestADrainedNodeThatIsStillAReplicaIsGivenNoLead` now shows that on a whole cluster, with a control. |
 | An agent's word may move no lead | Stricter | It could make ten terms. |
 | Three simulated tests and two checkers wait 14 s for a silence, not 5, and one cut lasts 13 s, not 7 | As a new rule demands | With the old times no silence would begin, and they would check nothing. |
 | The grid's script refunds 1.88 s more | As a new rule demands | The same 14 s. |
 | A window may be opened by a second incarnation | Looser by a rule | Only once its holder has named it in a handover. |
-| Some seeds draw rival agents in place of twins | **Restored** | That could change the play of 21 seeds that once failed. Those that draw rivals now also run without, and pass. Seeds that draw a flood, and the grid's mixer, still draw other plays than before. |
+| Some seeds draw rival agents in place of twins | **Restored** | That could change the play of 21 seeds that once failed. Those that draw rivals or a flood now also run without, and pass. The grid's mixer still draws other plays than before. |
 | A queued command's test awaits its successor's holding, and not a fault | As strict | A handover raises none. The runs are counted as before. |
 | The benchmark's fourth check accepts a lapse if a device was held for another window, or a shorter window than 20 ms was lost whole | The old was wrong | Those are true losses, which it could not see. But only idle time counts against the fifth check, so nothing limits time that went to another window. In a checked run on starved cores, 174 of 5,501 windows counted as lost, so it does not accept everything. |
 | It also counts the begun part of a released window | Partly **restored** | It did so for one that had been revoked before, whose time was rightly another's. |
@@ -139,13 +139,137 @@ A fourth reader (a model) read every changed or deleted test and checker.
 
 The other changes add checks, remove marks, or adapt a set-up.
 
-## Tests that CI failed after the standby and the lists
+### The standby's last tests, and the hog
 
-These had no second reader.
+A fifth reader (a model) judged these, and those of the next section.
 
-| Test | Change | Verdict |
+| Test | Verdict | Why |
 |---|---|---|
-| `TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers` | The window and the wait before the restart are 9 s longer. | As strict. A start now refunds up to 15 s of silence, not 6, which covered the three seconds that the test counts. |
-| `TestEveryControlInputNamesWhoSentItAndForWhom` | It knows the three new inputs, and saves a drain. | As strict. It does not send the drain through the API. |
-| `test_a_long_routing_has_a_process_of_its_own_...` | Its first circuit is not placed. | As strict. A placed circuit that needs no swap is no longer long. |
-| `test_a_booking_gives_the_rows_that_fit` | 30 rows of 0.1 s may fit in 3 s. It allowed 29. | Looser by one row. The simulated device now keeps its pace exactly, and gave 30 once. |
+| `TestTimeIsRefundedOnceIfAnAgentRestartsBeforeTheCellAnswers` has a window and a wait that are 9 s longer | As strict | A start now refunds up to 15 s of silence, not 6. The same exact use is demanded. |
+| `TestEveryControlInputNamesWhoSentItAndForWhom` knows three new inputs | As strict | The old rows are the same. But its drain is saved directly, so it does not show that the API names a drain's author. |
+| `test_a_long_routing_has_a_process_of_its_own_...` no longer places its first circuit | As strict | A placed circuit that needs no swap is no longer long, so it could not reach that process. |
+| `test_a_booking_gives_the_rows_that_fit` allows 30 rows, not 29 | The old was wrong | Thirty of 0.1 s fit in 3 s. Each must still be paid for, and 31 fail. |
+| `TestAFolderThatIsEmptiedWhileItIsListedEndsItsListing` deletes the folder too | Stricter | That is the bug's case. |
+| The benchmark's hog kept 1,048 requests of messages open, not 8,192 | **Restored** | In a stall it began an eighth as many. [It now needs less memory](checking-overload.md#the-hogs-process) with the old bound, and reports all that fell due. The audit's never had more than 1,048, and keeps that. |
+
+The rest up to `00ee13eb` add tests.
+
+### Since 00ee13eb
+
+**The benchmark's load is no lighter.** Its workloads, its six checks and the start of each wait are unchanged. Its outbox now fills a session to 64 MiB, not 32, and the stages gain their longest time. But on separate machines a cluster now begins with another number of lanes, so state `--lanes` when comparing.
+
+| Test or check | Verdict | Why |
+|---|---|---|
+| The simulator's `checkAgreement` ignores a stamp's `Followed` | **Restored** | Nothing then checked that bit. `checkFollowed` demands the later crossing in the same entry. A leader that marks every crossing between parts failed 8 seeds of 8. |
+| `TestCarriedBytesAreDerivedNotRead` ignores it too | As strict | The test's own journal sets it, and no cell sends it. |
+| `TestSeedsThatOnceFailed`: seed 940003729 now drew distant machines | **Restored** | Such seeds also run with the machines near. Any change to the product's messages still gives a pinned seed another course. |
+| `TestAGoroutineThatFloodsARationedJobStillReachesOthers` uses `TryPost`, and lost its mark | Looser by a rule; its 2 s **restored** | `Post` still blocks, as its manual says. The bug that was marked has a way round, and no fix. |
+| `TestARecoveryTellsTheGridWhatItHasSetBack` and `TestARestoreTellsTheGridThatAllIsSetBack` want the job running, not terminated | As a new rule demands; partly **restored** | Its window is an hour ahead, so [it is kept](restore-keeps-the-calendar.md). The setback still shows that the grid was told. They did not look at the window, and now do. |
+| `TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers` lost its leaders | Partly **restored** | `TestTwoHeavyLanesDoNotKeepOneLeader` demands the same of bare replicas, with a control. `TestLeadsMoveForRoomAmidFaults` has followers feign room in eight skewed seeds, which made 38 such moves. Other skewed seeds still feign no weight. |
+| `TestEachRuleForALostMachineIsNeeded` tried up to 12 seeds, not one | **Restored** | Each rule has one play again, which must pass unplanted and fail planted. That of the absence names its victims. The search is kept as `TestSeedsDrawARestartThatNeedsAnAbsence`. |
+| `TestDeletingAFaultChangesNoOutsiderAmongPlans`, and the other users of the grid's mixer | **Still looser** in what they draw | No assertion changed, and six lanes were added. But new draws give the three older pinned lanes other plays. |
+| `checkSteering` waits for an undoubted seal | [The old was wrong](bugs/the-check-of-job-numbers-ignored-doubted-seals.md) | It still demands the exact number. |
+| The flood's check of repeats goes by the answer's epoch | [The old was wrong](bugs/the-check-of-repeats-read-an-old-clock.md) | The same age excuses, by the grid's own clock. It now runs at the end, and judges a request's first such answer. |
+| `onChange` passes over a request to finalize | The old was wrong | It indexed a lane which that request lacks. The loss still strikes at the operator's change. |
+| `checkStudy` no longer excuses late faults under semantics 6 | Stricter | |
+| `checkCommit` is split, and also takes commits that other lanes count | Stricter | |
+| The three marked tests of open seeds are gone | Stricter | Their seeds must pass in `TestSeedsThatOnceFailed`. |
+| `TestWindowsThatPassBetweenTwoHoldersLeaveNoOutcomeUnknown`, `TestAHolderThatIsCutOffLetsGoBeforeItsStandbyTakesOver` and `TestTwoAgentsOnOneDeviceAreNoticed` take the machine in charge, not the first | As strict | Times and assertions are the same. |
+| `TestAMessageThatEndsIdlenessMeetsAFreshClock`, `mustDelayNoRoute`, `setBack`, `orphan`, `TestWhoDeclaredANodeLostIsAmongTheActs` and `TestPrometheusScrapesEveryRoleAndRaisesAlerts` share their bodies with new tests | As strict | Their own values are the same. |
+| `TestHistoriesStayApart` owes a copy in even seeds | Stricter | It draws only after the play, and then audits without the old archives. |
+| `TestTheGuardsModelForgetsNoPromise` has a second mode | As strict | The first is unchanged. The second leaves out the large cases without `-whole-model`. |
+| `TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed` lost its mark | Stricter | |
+| `TestTheBeatFollowsQueuesAndHardlyDistance` ticks once more | Looser by a rule | A quick commit in the same tick now means jitter, which has a test of its own. The beats are the same. |
+| `TestLoadedLanesShareTheEntriesOfOne` gives its lanes a load | As a new rule demands | Its three beats are the same, and two rows pin lighter lanes. |
+| `TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad`, `TestTurnoverEarnsRoomOnlyWithinTheLimitAndInProportion`, `TestReadersEarnAJournalNodeNoRoom` | Looser by a rule | They are still exact. A busy heap's goal may be 11 times what is live, not 6. The rows with tight limits, and the reader's, are the same. |
+| `TestAClusterBeginsWithFewLanes`, `TestWorkersSetTheFirstLanes`, `TestALaneIsAdvisedOnlyIfItWouldHelp` | As a new rule demands | [Lanes follow the load](lanes-by-load.md). A cluster no longer begins with enough for all its workers, and is warned only once a lane is crowded. |
+| `TestMessagesForAFullSessionWaitInOrder` has a session that refuses | As strict | The order is the same. |
+| `test_a_command_is_not_blamed_for_a_pause_of_its_isolated_process` has the process stop itself | [The old was wrong](bugs/two-tests-that-failed-under-load.md) | The window and the pause are the same. It no longer meets a process's first run. |
+| The tests' providers `dial` and `lab` say that they stop within 5 s | As strict | That was the default, and the new one has its own test. Go's `coin` says 1 s, and is never restarted. |
+| `TestOnlyAProgramIsPacked`, `test_a_notebook_under_another_name_is_refused`, `test_options_that_cannot_be_honoured_...` | As strict | What they refused is now a feature. Other refusals took its place. |
+| The test of layers lets `node` import `script/packages` | Looser by one import | A node's configuration checks the package index with it. |
+
+The other changes add tests, or follow a new field or name.
+
+## Three late changes
+
+| Change | Verdict |
+|---|---|
+| `TestWhatTheTailLacksComesFromTheLogsInOrder` waits until its gap is whole | The same demands. It no longer opens a stream while large replies are on their way. |
+| The test providers `tally`, `service` and `odd` say `stops_within=5` | **Narrowly looser.** That was the default, so the crash trials keep their course, but no longer meet the new one. `unsaid` and `spare` do. |
+| The outside checker's faults of 15.5 s | Stricter in all, but they replace those of 6 s, in which an agent returns before its revocation. Both should be kept. |
+
+## Since 52af0e12
+
+A sixth reader (a model) read every changed or deleted test and check, and the last earlier change to `test_upgrades.py`.
+
+**The benchmark's workloads, its hog and the start of each wait are unchanged.** Its own researchers use the Go client, in which submissions now wait in line once some are refused. That time counts as their wait, but a gateway sees fewer of them at once. The hog uses plain HTTP, and is not held back.
+
+| Test or check | Verdict | Why |
+|---|---|---|
+| The benchmark lets the last handler of a terminated part be unfinished | The old was wrong; the excuse was wider than the bug, and is [narrowed](bugs/a-check-took-every-handler-for-finished.md) | A termination does not wait for fuel. The tally must be exactly that at some point of the handler, and the delivery must be logged. An inspection must now also show the process in mid-step, or an unrun handler or lost telemetry would pass. Jobs that finish are checked as before. |
+| It counts a process's tally once if that is logged twice alike | The old was wrong | A process that is cut short as it finishes does so. Two that differ still fail. |
+| The generator drops a start without a goroutine | As strict | By reading, the draws, due times, bounds on open calls and waits are the same. Its test now runs a whole slot. |
+| A simulated agent is excused from its replies at its death | [The old was wrong](bugs/two-checks-asked-too-much-of-an-agent.md#replies-to-a-dead-agent) | But with or without this, the rivals' provider was excused in all of 24 seeds that draw rivals. **Restored** since: each incarnation that lives is owed the replies to its own results, which checks some in 21 of 33 such seeds. |
+| For one lease, a command's start is not held against a restart's jump | [Looser by a rule](bugs/two-checks-asked-too-much-of-an-agent.md#a-jump-that-no-agent-has-heard-of) | Only after a majority's restart, and only by the size of the jump. A test pins both. The excuse is still needed, but a seal must now [say that it has leapt](bugs/a-leap-of-time-let-two-agents-drive-one-device.md). |
+| The lineages' stand-in saves the grid's checkpoint only after its hash | [The old was wrong](bugs/the-generators-grid-saved-a-checkpoint-too-early.md) | `Host.upload` waits for it too. No check changed, and the pinned seeds keep the old order. |
+| `TestSeedsDrawARestartThatNeedsAnAbsence` ran its seeds only with the planted bug | **Restored** | Any failure to finish passed for the planted one. Each seed must again pass without it. |
+| `TestAScriptsStateIsNotConfirmedWithoutALookAtItsLog` had a job keep its cluster busy | **Restored** | That went round [a bug](bugs/a-script-was-never-confirmed-on-an-idle-cluster.md), which is fixed. |
+| That bug's marked test wanted 30 confirmed answers of 30, and its successor wants five in a row | Looser; judged only by its author | The marked one passed or failed by chance. A stalled machine may rightly leave an answer unconfirmed. |
+| A refused node of an early release need not log that it needs an upgrade | Looser by a rule | That service is gone. It must still be refused and named. |
+| The test of a cancelled job's usage waits for logged time, and not for 0.3 s | Looser in time | Usage now comes from the agent, whose first statement is pinned at 0.1 s in a test of its own. The bounds are the same. |
+| `TestReadersEarnAJournalNodeNoRoom` runs four cycles, not three | As a new rule demands | A rate must last 4 s to earn room. The goals are the same. |
+| `test_a_booking_that_moves_after_an_upgrade_does_not_grow` reads its log until that has a second grant | As strict | The move and the grants now come from one read. The assertion is the same. |
+| The layers follow the moved packages | Stricter | No circle is allowed. `history` may now import `script/record`, as the debugger did before. |
+| [Six outside cases were ported](experiments/ported-sixth-release-cases.patch) | As strict, by reading | Their verdicts are the same, but for V10's, which gains a way to fail. SC15 now covers only a resume in place. None was tried on a build with its bug. |
+
+The other changes add tests, or follow a new name or wording.
+
+### What was tried against the fixes
+
+| Change | Trial | Result |
+|---|---|---|
+| Merged gates | 4,000 random circuits with noise, resets, branches and loops, on the old and new simulator with the same seeds | All 240,000 shots were the same. |
+| Stated device time | A sweep and a long command that need 3.9 s; a session; a vendor that takes lists | The right shots, and a usage of 3.902 s |
+| A set-back script's wait | Its agent killed in mid-command; a restore in mid-command, then a plain confirmation | No command was repeated before `--allow-repeats`. |
+| All | [An upgrade](experiments/upgrade-by-hand.py) of a running cluster of 794c98bf, with its command and agents, twice | The same hashes and records |
+| The advice of `up` for a size that it ignores | Followed for `--lanes` | [No journal node started](bugs/up-advised-an-edit-that-stopped-the-cluster.md). |
+
+Before `reprise cluster finalize`, a step that passes over a breakpoint stores one new key, `stops`. The last release ignores it: `test_the_last_release_takes_a_step_that_has_passed_over_a_breakpoint` has the real one resume and rerun such a job.
+
+### A late change
+
+`test_nor_does_waiting_for_a_silent_one` was loosened twice on guesses. It [read a record too early](bugs/tests-read-a-lagging-record-once.md), and is now stricter than at first.
+
+`test_a_revoked_runner_loses_its_script_at_once` was [wrong, and is now stricter](bugs/a-test-of-revoking-raced-the-runners-silence.md).
+
+## Later changes to the simulator's checks
+
+| Change | Its author's verdict |
+|---|---|
+| A reply on which two copies differ may take 8 s longer to come, or to be told lost | [Looser by a rule](bugs/the-check-of-replies-did-not-wait-for-a-dispute.md) |
+| Each incarnation that lives is owed the replies to its own results | Stricter, but for a first holder among rivals: it is owed only those, and no longer all. |
+| Logical time may gain on true time only at a marked seal | Stricter |
+
+## A second reading of the changes since fdd18b49
+
+A second reader (a model), who wrote none of them, read every change to an existing test or check. Verdicts are by reading, unless a row names a trial. Nobody else has read the two restorations.
+
+| Test or check | Verdict | Why |
+|---|---|---|
+| `TestAWindowThatAnOutstayingCommandTakesIsAFault` has 2 s, not 0.5, and repeats a lapse | The old was wrong, but the new was looser. **Restored** | It caught a missing report, but passed when only waits under a second went unreported. `TestSoIsOneThatIsShorterThanALease` fails on that, and passed 40 of 40, half of them with pauses. It needs a fault in one try of ten, so it would miss a rare loss. |
+| `TestARestoreKeepsTheCalendar` has longer windows | The old was wrong, but the new was looser. **Restored** | It gave up waiting for the near bookings, so jobs that never booked would pass. It demands them again, and only a stall of 25 s fails that. Eight runs passed, and all checked the ends. A command may now be 60 s late, not 2, and a slow restore still skips the ends. |
+| The audit's `overload` sets `node_memory_mib` to its limit | Looser, and undone | It failed with the default budget, at 2,107 and 2,349 MiB, and the setup was changed. The manual does advise that setting on a shared machine. But nothing would bound a default node's memory in a stampede. |
+| Its starts double until one is refused | Stricter | The rate is never less than before. |
+| A disputed reply may take 8 s longer | **Looser in time**; the old was wrong | It must still come or be told lost. The check takes the gate's word for the dispute, and no planted bug pins the 8 s. |
+| Each incarnation is owed its own replies | Stricter on the whole | A first holder among rivals is owed fewer, but was nearly always excused. A planted loss is caught. |
+| A killed journal node may first be said not to answer | **Looser in time**; the old was wrong | It must still be named at once, and called down before it is replaced. |
+| The test of a session's pipe may stop two nodes | As strict | The same replies must come in order. It infers a pipe from six messages in a row with two open requests. |
+| An unfinished handler must be seen in mid-step | Stricter | Three new cases fail if any state is accepted. No benchmark at full scale was run for this reading. |
+| The tests of a silent agent and a revoked runner | Stricter | All 60 commands are demanded, and the act in one read. A stall of 4 s still fails the second. |
+| Two Python tests wait for a verified epoch, or a logged booking | As strict, but for time | Neither 0.3 s nor 1 s was promised. The assertions are the same. |
+| `TestACallIsUndoneInAnArrayAmongCallsThatAreNot` waits 4 s, not 3 | [The old was wrong](bugs/an-undone-call-took-a-recvs-timeout.md) | With 3 it now loses just the call that comes at the deadline. Time is simulated, and the expected result is the same. |
+| The soak's client uses no proxies | [The old was wrong](bugs/the-soaks-client-knew-only-the-founders.md) | Its faults kill or pause, which needs none. No soak was run for this reading. |
+| The upgrades ask for one job's reservations; a runner's status is read once; a port's claim is given up; time gains only at a marked seal | As strict, or stricter | The first three change only how the test gets there. |
+
+The other changes add tests, share a helper or follow a new name.

@@ -810,3 +810,107 @@ go test ./internal/lab/bench/traffic -run DevicesStayBusy -v -workloads '/tmp/*.
 
 On a busy machine with 20,000 live jobs, a trivial job gave its result in 20 ms, a worker restarted in 0.6 s, and every node in 4.2 s.
 These are medians from `GOMAXPROCS=6 go test ./internal/lab/bench/operations -bench . -benchtime 5x -v`.
+
+## After lanes by load, shortcuts and trickled writes
+
+On 32 cores with five replicas, in turn where two builds are named. *Stolen* is the cores that the host took.
+
+| Run | Build | Route p99, ms | Stolen | Other |
+|---|---|---|---|---|
+| `corvane` for 12 s | `00ee13eb` | 28, 68, 17, 14 | 0.2, 2.8, 1.1, 0.1 | 14.4 to 15.7 cores, 7.6 to 8.1 GB |
+| | `57a75edc` | 18, 22, 21, 16 | 0.5, 0.5, 1.1, 0.5 | 15.1 to 15.8 cores, 4.1 to 4.6 GB |
+| `corvane` for 15 s, with faults | `794c98bf` | 419, 3,189, 101 | Much | |
+| | `13ff74d4` | 605, 1,621, 808 | 6, 13, 9 | 9.4 to 9.7 GB |
+| `start-storm --scale 1.25` | `13ff74d4` | 3,385, 13, 2,319 | 12, 0, 12 | Submissions' p99: 7,504, 68, 6,999 |
+| `term-start` for 15 s, with faults | `13ff74d4` | 160, 11, 42 | 8, 0, 3 | |
+
+All passed their checks but the first of `start-storm`, which failed one; its report was not kept. The runs with faults say nothing about the builds, only that neither copes with losing a third of the machine.
+The calm p99 may be 2 to 4 ms worse than before, as the best runs of each suggest. More frequent collections are the first suspect.
+
+## The fourth release against the third
+
+```sh
+five="--journals 5 --replicas 5"
+reprise bench workloads/corvane.json $five --duration 10
+reprise bench workloads/corvane.json $five --duration 15 --node-faults    # --workers 395 makes 400 nodes
+reprise bench-loops --jobs 90 $five --duration 4
+```
+
+The machine is a virtual AMD EPYC with 32 processors and 125 GiB, and also holds the load generator. Each cell has three runs, made in turn with the third release (09fbddb7).
+The fourth release is 19a63438, or 4c7e5324 from the row of 400 nodes on.
+
+**The host was often contended, which multiplies waits.** A star marks a run from which it took over 20 processor-seconds. It took more from the third release in most pairs, which flatters the gain.
+All runs passed all checks, except those marked †.
+
+| | Aim | The fourth release | The third release |
+|---|---|---|---|
+| `corvane`'s route p99, ms | 10 | 19\*, 19, 12 | 75\*, 120\*, 69\* |
+| Its cores | 12 | 14.2, 14.3, 14.6 | 16.3, 14.4, 16.1 |
+| Its memory, GB | | 8.0, 7.7, 8.1 | 4.0, 4.0, 5.1 |
+| Its replay, times real time | Twice the third release's | 4.3, 3.6, 3.7 | 3.3, 3.4, 3.5 |
+| With node faults: p99, ms | 20 | 27\*, 23, 13 | 112\*, 235\*, 120\* |
+| The longest route then, ms | 100 | 59\*, 82, 45 | 231\*, 340\*, 288\* |
+| `corvane --scale 2.5`: p99, ms | 50 | 11,062\*†, 193\*, 61 | 472, 1,920\*, 305\* |
+| 400 nodes, with faults: p99, ms | 25 | 195\*, 20, 29 | Not run |
+| `stream --scale 4`, 1.25M inputs/s: p99, ms | | 1,721\*, 84, 67 | 10,115\*†, 3,319\*, 113 |
+| `stream --scale 6`: p99, ms | 50 | 9,915\*†, 1,978, 4,608† | Not run |
+| 90 closed loops: p99, ms | 4 | 5.6, 4.9, 4.4 | 11.2, 10.7, 8.1 |
+
+At `stream --scale 6` the machine falls behind, and carried at most 1.5 million inputs a second.
+In runs marked †, an overloaded cluster left devices idle for over 5% of their results, or logged a lapse for which the check [found no cause](tuning-the-route.md#overload-loses-nothing-but-fails-a-check).
+See [what limits the route](where-routes-wait.md#what-limits-it).
+
+Three more runs, of 03c025ff, took turns with the [baseline](baseline.md). `corvane`'s p99 was 26, 34\* and 11 ms, against 95, 224\* and 137\*. With faults it was 17, 30\* and 24, against 281, 4,214\* and 808\*.
+Six later runs had 12 to 31, and 14 to 24.
+
+**For the file's full 120 s, in one quiet run each, the p99 was 13 ms on 15.7 cores (bab6a81e), and 17 with faults (03c025ff).** The longest route with faults missed its aim, at 103.
+
+With `--round-trip 40ms`, the median route took 2.1 round trips. One that called another job took 4.3 on one or three lanes, which is the aim, and 4.5 on six ([method](shortcuts.md#numbers)). A contended run on three had 4.7.
+
+These files of `workloads/other` carry the same load in other shapes. They ran with node faults, for 15 s at 2db4c1f6 unless stated, before the last work on the route. The aim is 50 ms, which three rows miss.
+
+| Workload | Route p99, ms |
+|---|---|
+| `split-job`: one job has most messages, and all call one service | 40, 45, 58 |
+| `many-clients`: over a thousand jobs start each second | 98, 44, 53 |
+| `crowds`: jobs of thousands of processes | 9, 10, 9 |
+| `fast-loops` for its full minute, with a node killed every 4 s, at 719e396f | 8, 16, 8 |
+| The same in 15 s, with one killed every second | 1,670, 1,670, 649 |
+
+## Faults in the second release
+
+These figures are of the second release (ed40cd2), which ran two copies of each part, and whose outputs waited for no agreement.
+
+In `reprise audit`, at about 600 inputs a second, a route waited at most 0.8 s through one node's fault, and 89 ms beside a hostile job. The aims are 1 s and 200 ms.
+Overloaded machines miss both, with 5.5 and 1.4 s.
+
+## Against the fifth release
+
+These runs in turn with `794c98bf` met a crowded host, and came before [the extra hop](the-extra-hop.md) was removed. [The manual](../docs/performance.md#the-reference-load) has later ones. All passed all checks.
+The new build is `44e499de`. Stolen cores are the mean over a run and its checks; while the load ran, the new build's own count was up to 2.6 times that.
+
+| `corvane`, five replicas | `794c98bf` | The new build |
+|---|---|---|
+| For 12 s: stolen cores | 2.4, 2.0, 0.1 | 5.8, 1.4, 0.3 |
+| The route's median; p99, ms | 9.3, 13.9, 6.7; 32, 29, 15 | 161, 12.6, 8.2; 516, 32, 19 |
+| Cores; GB | 15.3, 13.4, 14.8; 8.3, 8.2, 8.0 | 11.6, 14.2, 15.4; 5.6, 5.3, 5.3 |
+| For 20 s with faults: stolen cores | 4.2, 2.1, 0.5 | 4.8, 0.3, 0.4 |
+| The route's p99; the longest, ms | 215, 57, 35; 382, 130, 88 | 182, 30, 33; 266, 86, 103 |
+| GB | 10.9, 11.6, 9.9 | 8.4, 6.7, 6.5 |
+
+**The route is no faster than the last release's.** In the quietest runs of each, its median is 0.5 ms longer and it takes about one core more, in a third less memory.
+
+## Against the baseline, on a crowded host
+
+Each build ran `corvane` on five replicas three times, in turn, and passed all checks. The figures are the slowest class's. Stolen cores are the mean over a run and its checks.
+
+| | `7741ad2` | `4da2b909` |
+|---|---|---|
+| For 12 s: stolen cores | 3.3, 3.7, 1.6 | 2.8, 2.4, 3.6 |
+| The route's median; p99, ms | 34, 45, 33; 675, 105, 105 | 21, 19, 27; 41, 57, 59 |
+| Cores; GB | 15.5, 14.1, 15.0; 4.3, 4.0, 3.8 | 13.3, 13.2, 12.3; 5.0, 5.2, 5.3 |
+| Replay, times real time | 1.0, 1.4, 1.5 | 3.4, 3.5, 3.5 |
+| For 20 s with faults: stolen cores | 6.3, 4.7, 3.4 | 3.9, 1.8, 4.3 |
+| The route's p99; the longest, ms | 3,891, 1,424, 605; 4,004, 1,498, 754 | 82, 56, 108; 139, 102, 166 |
+
+On a quiet host, the baseline's p99 was 611, 51 and 56 ms, and 731, 395 and 491 with faults. `442168d8`, in turn with it, had 20, 14 and 22, and 21, 21 and 40.

@@ -26,7 +26,7 @@ So no cost is known, or needed. The goal is a time for queueing, plus what the e
 | Clients' messages | Sender | It is committed, and the workers' lag has passed | 15 ms | 4,096 | Refused |
 
 - **Priority is patience.** All kinds wait in the same grid. Once it is 25 ms behind, starts shrink to their least, and the others are untouched. No kind is compared with another, and none starves.
-- **An owner with nothing waiting passes,** in a second window of the same size. Turns alone would make it wait for the next credit.
+- **An owner with nothing waiting passes,** in a second window of the same size, or [as soon as that has room](bugs/a-newcomer-missed-the-pass.md). Turns alone would make it wait for the next credit.
 - **The workers' lag** is how long ago a copy last had no input or light cell waiting. The second fastest copy of the median shard counts, and for starts, the median lane.
 - **A repeat joins** the request that waits, by owner and request id, or by its bytes. For a second after its admission, a submission is answered from memory.
 - **A refusal names a time.** The gateway gives the same verdict for the next 250 ms without compiling or offering anything, and spaces the times that it gives out by the owner's turns.
@@ -83,6 +83,28 @@ One run each, on 32 virtual cores with five replicas, before the clients had a b
 
 The overload had not recovered 3 s after it ended. The generator then still had up to 32,768 submissions open, which keep the cluster full for about 15 s more.
 The gain of each part by itself was not measured.
+
+## Other goals
+
+With [the disk's stalls gone](trickled-writes.md), `start-storm` and a hog meet their targets, and `rush-hour` does not. Its slow seconds are the two in which most jobs are replaced while a leader fails. Results, which are never paced, are nearly as late as clients' messages.
+A replacement of 11,900 jobs takes about 30 processor-seconds within 0.8 s, during a burst, on a machine whose 32 cores are two thirds busy before it.
+
+[This patch](experiments/admission-goals.patch) tries five changes. Each figure is one whole run with node faults, on 32 virtual cores with five replicas, stopped before the checks.
+
+| | Routes' p99, ms | Results' | Clients' messages' | Submissions', s |
+|---|---|---|---|---|
+| As it is | 340, 314, 168 | 281, 270, 123 | 496, 391, 215 | 4.7, 2.1, 1.4 |
+| Messages may queue for 45 ms, and so no longer give way to starts | 147 | 84 | 193 | 1.4 |
+| Also: finishes wait for the workers, their lag counts threefold and includes late commits, and goals do not grow with commits | 395; one run did not end in 66 s | 337 | 440 | 7.3 |
+
+So holding starts back harder makes routes no quicker. The second row is within the noise of the first, and is not in force. On five cores, five runs that each replaced most jobs four times gave 37 to 58 ms, and none beat the present goals.
+A goal of 15 ms for starts fails the tests against a modelled grid: the window no longer grows.
+
+**Where we would look next is the Go client.** Under `start-storm --scale 0.3 --surge-starts 5` on five cores, it had tens of thousands of calls waiting, each with a timer and a share in one channel. It woke 3.9 s late and made 4,800 repeats a second, and 2,100 jobs started each second while 1,100 ended.
+Routes did not recover in the 4 s that were left. On 32 cores at `--scale 1.25`, two such runs had not finished their jobs about 55 s after they began. A bound on a client's open submissions would end that, but in a client that many researchers share, one could hold all the places. Each caller [now has its own](at-the-limits.md).
+
+**Too many messages.** `corvane --duration 12 --surge-messages 6` on 32 cores finished 0.95 and 1.08 million a second during the surge, in 13 and 15 GB, with no collapse. But routes waited up to 15 s, and had not recovered at the run's end.
+Results are never refused, and a part takes its inputs in order. So a surge of them leaves a backlog that takes its excess divided by the spare capacity, which is far over 2 s.
 
 ## What it replaced
 

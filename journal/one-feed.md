@@ -75,4 +75,4 @@ The control lane's leader now asks its other replicas for the reports of a lane 
 ## Trips and forwarding in force
 
 - In a heavy lane with five replicas, the leader sends to two followers, and each passes the entries on to another. On separate machines, [they also feed the workers](separate-machines.md).
-- A worker with under half of a lane's shards is sent only their committed inputs, which adds a round trip to each step.
+- A worker with under half of a lane's shards gets whole entries [while some link has room](wide-lanes.md). Otherwise it is sent only their committed inputs, which adds a round trip to each step.

@@ -75,6 +75,14 @@ A fifth run shared those cores with three other clusters and a build. Its waits 
 - A restore first kept the version of the topology that it starts from, which is the configuration's, and names the founding's rules. So it switched a cluster that was founded long ago, unasked. A golden test that went on passing, when it should not have, showed that.
 - The simulator's first check of the switch failed 6 of about 40 seeds. It looked at the closing epoch, whose inputs rightly meet the old rules, and its check of topologies saw none. It now reads the committed entries. Twelve seeds then passed without the closing seal, as the open epoch was empty. With an input put there, all twelve fail without it.
 
+## What served only old programs
+
+Three things went: the handshake's coin toss, two fields of `Replies` without effect, and the list of problems for a cluster that gives no causes. The fifth release uses none of them.
+
+The lineage's number, as the third release told it to clients, went too and came back. Without it, such a client that stays open through an upgrade is [told of a loss that did not happen](bugs/an-upgrade-read-as-a-recovery.md).
+
+`resume` in `Replies` stays. The fifth release's Go client sets it, and without it a session that was opened at the third would skip replies after the full stop, with no error. This release's client keeps its half for the same reason.
+
 ## For the next release
 
 1. Raise `previous` in `core/rules/inforce.go`, and the two protocols in `platform/pki/protocols.go`. Agents of 794c98bf are then refused, and told to upgrade.
@@ -89,8 +97,8 @@ It remains for the first four releases. A command that converts stopped folders 
 
 - **Inputs meet the rules under which they were acknowledged.** A control input takes effect at the next seal, so the leader seals the open epoch under the old rules before it switches.
   No lane admits an input until it has switched. So old rules meet only what an old release saved.
-- **Both sides of a refusal say why.** An old node logs that it needs an upgrade only if the handshake fails, and its certificate is seen only if the handshake succeeds. A journal node picks one at random for each
-  attempt, and sends nothing either way.
+- **A journal node names an old node that it refuses.** It sees the certificate only if the handshake succeeds, so it completes the handshake and then sends nothing. An old node logs that it needs an upgrade only if the handshake fails.
+  The fourth and fifth releases therefore chose at random for each attempt. That went, as it served only the old executable's log.
 - **The stop ends every agent.** Semantics 3 let an agent without leases confirm the switch while it ran, and else took from its successor all windows of the next 15 minutes, or of all time. After a full stop, that
   would be every upgrade. So a switch to semantics 4 takes such an agent to have stopped, and the operator must see to that.
 

@@ -77,7 +77,7 @@ Each had been changed after it failed. The first and the last have since been re
 ## Fine points of running a cluster
 
 - An idle cluster waits longer than `checkpoint_every`. A checkpoint comes early for a busy cluster with little state, or [a worker that must catch up](catching-up.md).
-- `cluster lost` must work without a leader, so its act is saved once lane 0 serves again. The command waits for that. If the command is interrupted and the node that took it dies first, only that node's log names the author.
+- `cluster lost` must work without a leader, so its act is saved once lane 0 serves again. The command waits for that. Until then, [every node that heeds it keeps the act on its disk](bugs/a-declaration-died-with-its-node.md).
 - Maintenance can be set for a provider or a device. A later change for one device overrides its provider's. If two operators change one thing at once, one command fails and changes nothing.
 - A node with an empty disk cannot tell which tokens have been revoked, so it takes none until it has reached other journal nodes.
 - A new replica reads its lane's history from the archive. So while the archive is down, a move that would endanger that history waits, and says why. A node that is down can always be replaced.
@@ -92,9 +92,30 @@ Each had been changed after it failed. The first and the last have since been re
 - `replace` needs another address than the old node's. A rebuilt machine starts with an empty folder instead.
 - Jobs stall while lane 0 grows from a single replica.
 - To start unaided with a replica missing, four or six replicas also need a worker, and every other journal node that is not removed.
-- The default is one lane for every 48 workers or three journal machines, whichever gives more, and `add-journal` keeps to it. A single machine gets one for every 24 cores, and at most one for each journal node.
+- [The number of lanes follows the load](lanes-by-load.md#the-rule). Give `init` each zone's largest machines first, since they run the grid and lead the lanes.
 - New jobs avoid heavy lanes, and lanes that have been silent for 1.5 s, so job numbers may skip. A lane keeps to three workers until it needs more, so others may stand idle.
 - Nodes on loopback get at least 2 GiB each, and workers get the larger parts: on 128 GiB, eight nodes hold 4 GiB of live data. Journal nodes' bounds follow the node that leads the control lane, and the grid's room is half of its memory.
 - Jobs that take turns on a worker's disk leave 2 GiB free. `df` shows their files, and `du` does not.
 - A journal node reads jobs' files at four times `files_mib_per_second`.
+- `files_mib` leaves out files that are only in the archive. Files also take about 1 KiB of a journal node's memory each, up to a quarter of it. An archive takes 200 files a second of each researcher, or 10 of one who has put it behind.
+- A node whose `reprise.toml` differs in the founding's settings from its folder, or from most journal nodes, stops and names both.
+- A runner with a package index offers the environment `NAME+packages` too. It cannot count a script's pipes, sockets and System V memory.
+- A node that has not heard from a majority for 3 s ends every call, which is how a revocation takes effect in that time. `reprise acts` does not list who sent messages.
+- While the identity provider gives no answer, or 408, 429 or 5xx, logins make no tokens, schedules, shares or quotas. When a login ends, `reprise run` is interrupted until its owner logs in and resumes it.
+- A *problem* is work that is failing or has not advanced for 5 s. A *warning*, such as a slow worker, does not hold up `cluster wait`. A worker or agent that has run is missed until it is removed. `kill -USR1 PID` makes a node write profiles to its data folder.
+- Repair holds back while several nodes that make up a third of the journal nodes are silent. A node that returns after its repair becomes the spare.
+- An agent that starts without `--standby` drains the active one, which becomes the standby. A drained process stays as a standby until it is stopped, and for 30 minutes `may-stop` answers for that one. Drains and standbys need `finalize`.
+- Before `finalize`, a recovery keeps the old rules, and so does a restore with the cluster's own folder. An old node that starts after it stops, or gets no work. After an upgrade from one of the first two releases, add each provider's maintenance again, so that it covers new devices too.
 - In a data folder, `recovered/` is the log that a recovery has built, which the next start installs. `witness.spare` keeps 64 KiB, so that a witness can save on a full disk; it may be deleted. A node that has `restore-unfinished` and no journal does not start. In a folder from `reprise up`, `started` says that it has run.
+
+## Fine points of recovery
+
+- A restart beside a dead journal machine that leaves a lane without a majority usually needs nothing. With workers left on only two machines, or three for five replicas, the lanes may wait for `cluster lost`. That command waits for up to three of the first workers, and holds back if they know of an input that the other logs lack.
+- A node that gives up entries in a recovery keeps its old log in `wal-before-recovery-*`, which needs hard links and may be deleted. Until a node has read the archive's word on lost `unshare`s, it shows earlier jobs only to their owners and to operators.
+- If only data lanes lost entries, only their jobs are set back. Otherwise all are, even if no loss shows.
+- A majority of the nodes of a restore's source, or of a rival recovery, can still serve. A horizon also covers the ancestors of which nothing was given up, so restore their descendant. Moves of the horizon outlast a rewind.
+- A journal node warns when its disk will fill in four days. Under 4 GiB it drops all that is archived, and under 64 MiB it takes no more entries, so that it can still compact. `reprise cancel` works on full disks, unless another program has taken the last byte.
+- If the whole cluster is one paused machine, windows run late, and are not refunded.
+- An archive that is lost within `keep_local` of its beginning can be replaced: set `archive` to a new location, and restart the journal nodes. A folder archive keeps a 32nd of its disk free, at most 256 MiB, so that the horizon can move when it is full.
+- Deleting behind the horizon resumes after a crash, and `reprise cluster` says if it is stuck. Tokens, revocations and request ids are never deleted. After a restore, `horizon keep` resumes after a day, or a sixteenth of its period if that is less.
+- A restore adds any lanes that the configuration lacks. Workers and agents may keep their folders. It refuses the old credentials if a founding journal node was removed, since that node's key would be valid again.

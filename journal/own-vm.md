@@ -121,3 +121,21 @@ Formats differ from Python's in four ways:
 - A float with no verb is written as by `str`, such as `2.5e+06`.
 - Infinities and NaN are `+inf`, `-inf` and `nan`, also with `F`.
 - A complex number with a precision has no brackets.
+
+| Formatting | Syntax |
+|---|---|
+| `%` | `%[(key)][-][+ or space][0][width][.precision]verb`, with the verbs `s r d i o x X e E f F g G c` |
+| `format` | `{[name or number][!r or !s][:[[fill]<, > or ^][+ or space][0][width][,][.precision][verb]]}`, with the verbs `s d b o x X e E f F g G c %` |
+| f-string | The same as `format`, with an expression in each field. `{x=}` also shows the expression's text. |
+
+These finer points of the language are not in the manual:
+
+- A hexadecimal literal up to `0xffffffffffffffff` wraps around. `round` takes ties to the even number, and returns an int unless it is given digits. Turning NaN, or a float beyond 64 bits, into an int is an error.
+- Sorting is stable. A `key` function is called once for each item, and may block.
+- A dict's keys may be `None`, bools, numbers, strings, bytes, functions, methods, and tuples or structs of those.
+- `@` and `linalg` also take a list of rows. A vector that they return is `floats`, or a list of complex numbers. `solve`, `inv` and `det` eliminate with pivoting, and a zero pivot is an error except in `det`. The eigenvectors from `eigh` are orthogonal, and those from `eig` need not be.
+- `json.encode` writes dicts in their own order, structs by sorted field name, and words as signed ints. `json.decode` refuses a whole number that does not fit 64 bits.
+- In results, replies and messages, NaN and the infinities have their first letter escaped, to tell them from text: `"\u004eaN"`, `"+\u0049nf"` and `"-\u0049nf"`.
+- These are refused at submission: indentation whose meaning depends on the width of a tab, an unknown member of a module, `x.field = v`, over 500 clauses in a comprehension, over 255 captured variables, a name of over 255 bytes, and over 65,536 variables and temporaries in a function.
+- Over 256 keys with the same hash give the error `cost`. A width, precision or number of digits over 999, or a float's text of over 1,000 bytes, gives `value`. Only a long `mix` of an int may take more fuel than the limit for one operation.
+- A part can briefly hold half as much again as its limit on memory, before a check notices.

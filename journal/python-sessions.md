@@ -54,6 +54,14 @@ silence, and the first three answers above taken out.
 
 ## Fine points of the client
 
+- A pickle holds no token, so outside `multiprocessing` its reader needs your `client.json`.
+- A reused calibration warns if the device's settings have changed.
+- One run of a primitive may have 2,500,000 parameter values. In a list, eight or more pubs in a row with one circuit, shape and number of shots share a sweep.
+- A session that a recovery set back can be attached and read, but gets no device time and raises `JobEnded`, so open a new one. A `Job` goes on if its job survived, and otherwise raises `data_loss`.
+- Qiskit's routing gets two things wrong, so a routed circuit with either is refused: two measurements into one bit with no barrier between them, and swaps in a loop with `break` or `continue`.
+- A vendor's own gates are in the target, and run unchanged. Take their classes and equivalences from its package. Only twirling and folding replace those on several qubits by their definitions.
+- A backend for any device is as wide as the widest, and each job goes to a device with enough qubits. In a session the first job decides, so give `needs` if later ones are wider.
+- If `ask` times out or is interrupted, its late answer is left for `receive`, and never answers a later `ask`. An interrupted or `Unavailable` send is repeated before the next.
 - Processes that share one session wait for each reply to be verified, so for short commands one `submit` is far quicker than a pool.
 - Switching between `send` and `ask` waits up to an epoch, as does a question of over 4 KiB, or over 100 lists and dicts.
 - A `for_loop` may be written out pass by pass, so that its text grows, if its variable goes into a non-standard gate, a power or a quotient.
@@ -88,3 +96,10 @@ silence, and the first three answers above taken out.
 - A session's queue holds three eighths of `memory_mib`, and one command may take two thirds of that. A shot that is too large fails its command with `limit`. A window's end does not count as one of a command's three tries if other commands had its time.
 - A primitive's `job.shares` are its work on each device. Without names, a share moves if its device fails. A parameter in a block, delay or matrix costs a command for each point.
 - Once a session is known to be untrusted, `run`, a batch's `result` and the end of its `with` block raise `JobFailed`, and Qiskit's `result` raises `JobEnded`. `so_far` still reads.
+- A session sends its next commands ahead: about 60 ms of them, or as many as the device takes as one job. Turns that end within 5 s count as one try of a command. A session that moves does not keep a command's finished shots.
+- A session that expires succeeds if the script that used it last has exited with status 0. One that is closed during an exception, or whose `with` block raises `TimeoutError`, ends as `failed`.
+- Inputs must be real numbers that a float holds exactly. To attach to one of several devices that were booked together, give `client.attach` its `position`.
+- `client.submit` names its lists `links`, `tags`, `inputs` and `shared_with`, and has no `hold`. `REPRISE_BINARY` can name the `reprise` command. A `timeout` does not bound sending; `retry_for` does.
+- A Qiskit job's `status()` is a `JobStatus`, and also equals its name, such as `"DONE"`. The adapter's errors are both `QiskitError`s and this package's.
+- The `Estimator`'s finer options are `resilience.measure_mitigation`, `.measure_noise_learning`, `.zne_mitigation` and `.zne`. `reanalyse` takes `resilience_level`, `measure_mitigation`, `zne_mitigation`, `extrapolator`, some of the `noise_factors`, or another result as `calibration`.
+  A pub's `metadata` names its `calibration` and its `commands`. A circuit without a layout runs only on devices without a coupling map.

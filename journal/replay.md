@@ -285,3 +285,10 @@ Several machines are dealt first to stretches and then to shards. Each reads its
 ## Running a replay on several machines
 
 - With `--on`, each machine needs the same release. It gets your token, sees every job's data, and reads from the journal nodes; add `--relay` if it cannot reach them or must not have the token. Without `--relay`, machines also connect to each other on a free port, with TLS; where a firewall stops that, your machine passes their messages on, which is slower. A machine that is silent for a minute fails the replay, by name. On one machine, leaving out `--workers` is fastest, and a lower `GOMAXPROCS` uses less memory.
+
+## Reading a divergence
+
+| It shows | Then |
+|---|---|
+| Two records, or `a block with digest …` | The job did something else. Read its log around that epoch, and report it as a bug. |
+| `no such crossing`, another checksum, or `epoch hash …, from the same digests` | Suspect the journal. Replay from the archive, or another replica. |

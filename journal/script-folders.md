@@ -33,6 +33,15 @@ Without the second row, each member of an array in one folder would have failed 
 It keeps its recorded result if its files can be made the recorded ones, or differ only in what was added to them. Otherwise the result would not fit the files, so the new one counts, and a resume stops if that was emitted and differs.
 A step runs again if files changed while another process or thread used processor time, [other than for its own tasks](bugs/an-idle-pool-stopped-a-resume.md), or if it changed a file with two names, or if it changed a file that stays open. Logs are excepted, and so is a SQLite database without a write-ahead log, whose connection notices the new change counter.
 
+## When a resume asks for more
+
+It needs `--in-place` or a new folder in these cases, and says so.
+
+- The cache is gone, the folder has moved, or it has over 100,000 files.
+- The script opens, moves or removes a changed file of which this machine has no copy, as beyond the smallest 256 MiB. Without bubblewrap or on NFS, that it has changed is enough.
+- The job began without a copy, or under an earlier release, and the script changes a file that the record lacks.
+- Without bubblewrap, as on macOS, the copy has another path, and Python spells out the old one.
+
 ## No new format
 
 A step's changes are stored as format 3 had them, and what it found goes beside them, under a key that the last release ignores. So that release resumes and reruns new jobs, and nothing waits for `cluster finalize`.
@@ -41,7 +50,7 @@ Marking such steps as never skippable was simpler, but the last release would th
 | A job that an earlier release began | A resume |
 |---|---|
 | Format 1 or 2 | Runs in place, as before |
-| Format 3, whose record shows that it built on no file | Takes the folder as its baseline |
+| Format 3, whose record shows that it built on no file | Takes the folder as its baseline, and [stops if another program changes a file there](bugs/a-record-without-prints-trusted-a-moved-folder.md) |
 | Any other | Asks for a new folder, where it computes its old steps again, since their records may lack files. `--in-place` skips them. |
 
 `TestScriptsThatWriteFilesResumeAcrossTheLastRelease` goes both ways with the real release.

@@ -90,3 +90,29 @@ Aer and the transpiler want different answers from one property, so anything pla
 
 - After the cluster has been out of reach, a script's new commands wait 7 s more, so that none goes to an agent that has died.
 - A script's processes end with it, unless they leave its process group.
+- While a job's log is slow to read, its status says `not confirmed`.
+- A job that a [recovery has set back](../docs/recovery.md#jobs-after-a-loss), and left without a window, cannot be resumed. Use `reprise rerun --continue`.
+- `transpile` repeats because it is made to synthesise with one two-qubit gate for each pair. In a pool of processes, each task gets its own seeds, which follow from the script's.
+- In a new folder that lacks the recorded files, the script runs from a copy in `reprise-job-N/`, and the files that it writes stay there. It also gets those of its first files that the new folder has.
+- An emitted value or a result is JSON. Keys become text, and must still differ. Tuples and arrays become lists. `job.outputs` does give back tuples, arrays and keys as they were saved. A masked array cannot be saved.
+- The tags of a script's sessions go to its job. Tasks of `reprise.map` cannot tag.
+- `reprise.map` cuts its items into 16 shares, or up to 256 with `shares=`. The script works from the first share and helpers from the last. A helper's result is used only if the step could be skipped, and it read the same files, environment variables and packages. Under `reprise run`, helpers get the default flags.
+- On a runner, inputs beyond the first 32 MiB are read-only, and take none of `--memory`. A script there can list its owner's windows, faults and quotas.
+- A runner saves a script's leftover files smallest first. It also does so for a job that is cancelled or terminated, but that job's evidence does not cover them. It skips a file if the script has saved something else under its name.
+- A file of requirements may have names, versions, extras, markers, hashes and `-r`. The environment's own versions stay wherever they fit.
+- A notebook's tracebacks call its third code cell `explore.ipynb[3]`. The executed copy keeps 4 MiB of what each cell prints.
+
+### When a step runs again
+
+A step is skipped only if its arguments are as recorded, and so are the variables that it does more than print. If one differs or cannot be pickled, the step runs again on its recorded answers.
+The resume stops if plain data in the arguments differs, other than the elements of an array. A saved result refers to the script's own objects without copying them, and its paths follow the script's folder.
+
+| If the step has | A resume |
+|---|---|
+| Stored up to 64 KiB of new numbers, text, lists, dicts or arrays in the script's objects | Stores them again, unless other threads were running |
+| Changed files in the script's folders | Changes them again, if they are as the step found them. The record has 1 MiB of what it wrote, and your cache or folder has the rest. |
+| Changed files while threads or processes ran, other than its own tasks in a pool | Runs it again |
+| Changed a file that has two names, or one that stays open, other than a log or a small SQLite database without WAL | Runs it again |
+| Changed anything else, such as a cache or a library's settings | Runs it again |
+| Called `display` in a notebook, or printed under `%%capture` | Runs it again |
+| Raised an exception | Raises it again, or tries the step again if the script had done nothing since |

@@ -65,3 +65,11 @@ over three results of 400,000 numbers, did not finish before their test was stop
 Hundreds of `~` conditions on one very long text still cost a pass each.
 
 The grid's transcripts hide `most_used`, which is the same in every start. `test_runs.py` holds the limit that it sets.
+
+## Fine points
+
+- Other conditions go with the condition on a device or a fault that is in their brackets, or that comes before them.
+- A job lists 64 pairs of a device and its settings, of up to 64 KiB each. A job with more has `devices_omitted`, and meets every condition on devices. A job that may have inherited over 256 faults has `faults_omitted`, with the same effect.
+- A job that began before semantics 4 lists no devices, and a script's continuation lists only those that it used itself. Their logs have the rest.
+- A search inside a list of over 8 items, an object of over 32 or a text of over 256 bytes has to read each such job. Add a tag or a date to make it quick.
+- In a script's arguments, the word after an option always counts as its value.

@@ -11,7 +11,7 @@ One machine of 32 cores is full at about `corvane --scale 2.5`, its 400 nodes sh
 
 Both also show whether [the short grace](fast-failover.md) causes needless elections on real links.
 
-**Both answers are no.** [The manual](../docs/performance.md#scale-on-separate-machines) has the final runs. This page has how they were reached.
+**Both answers are no.** [A later page](where-the-time-goes.md) has the latest runs.
 
 The machines were virtual, with a round trip of 2 ms when idle. Their traffic passes through a tunnel that takes one or two cores of a busy machine.
 A good one sent 250 MB/s, and one whose host took a core from it about 120. Every build had [counters](experiments/placements.patch) of frames and bytes by type.

@@ -9,6 +9,7 @@ stands in for the first, and a plain scan of the committed entries for the secon
   (without carried bytes) and queries (through the workers' damaged caches) are compared with the journal and with that.
 - **Replicas are compared as they commit,** not only at the end, so an entry that is overwritten later is seen.
 - **Disks that forget are a fixed minority.** Anything else may fail all at once.
+- **A seed repeats its faults and its journal.** The last check of queries runs the production reader, whose goroutines reach the caches in any order. So the idle milliseconds after that can differ, and with them a count of commits.
 - **Each checker has a planted bug** in the tests, and the test fails unless that promise is the one reported.
 
 ## What it found
@@ -60,3 +61,37 @@ Fresh seeds, on machines of 8 cores, at about 0.6 core-seconds each. None failed
 At the old rate of 9 in 100,000, about 12 of these would have met the founders' refusal. The first row also had 68,009 changes of topology,
 328,151 moves of windows and 5,097,251 spread results. The rarest thing counted is a spread result that comes after its window was revoked:
 2,624 times, and in only 873 of 4,080 batches of 25 seeds.
+
+## Toward 10,000 in a row
+
+The target was missed. Of 11,200 fresh seeds, with their lineages, four failed: one for the product, and three for the checks or the generator. The last 5,159 passed, in two ranges and at four commits.
+A seed costs about 2.3 core-seconds with `GOGC=800`, which saved about a quarter on 12 seeds.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| 52af0e12 | 2701100700000 | 400 | |
+| 3f1f2a87 | 2701100700400 | 400 | |
+| 7b7d7934 | 2701100700800 | 1,200 | 2701100700954: [the generator's grid](bugs/the-generators-grid-saved-a-checkpoint-too-early.md) |
+| b530fd7d | 2701100702000 | 800 | |
+| 91e9f984 | 2701100702800 | 1,600 | 2701100704363: [a newcomer missed the pass](bugs/a-newcomer-missed-the-pass.md) |
+| 8845bfd7 | 2701100704400 | 800 | |
+| 73ab549e | 2701100705200 | 800 | 2701100705789: [the check of a command's start](bugs/two-checks-asked-too-much-of-an-agent.md#a-jump-that-no-agent-has-heard-of) |
+| 0fc22335 | 2701100706000 | 800 | 2701100706040: [the check of replies](bugs/two-checks-asked-too-much-of-an-agent.md#replies-to-a-dead-agent) |
+| 0fc22335 | 2701100800000 | 800 | |
+| 8621a4f6 | 2701100706800 and 2701100800800 | 800 and 400 | |
+| 6f0d2cdf | 2701100707600 and 2701100801200 | 800 and 400 | |
+| 44e499de | 2701100708400 and 2701100801600 | 800 and 400 | |
+
+### A second attempt
+
+Four more seeds failed, all of them at fdd18b49 too: three for the product, and one for a check.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| fdd18b49 | 2701101000000 | 3,500 | |
+| With [leapt seals](bugs/a-leap-of-time-let-two-agents-drive-one-device.md) | 2701101003500 | 3,000 | 2701101003949 and 2701101004457: [two runs with the same seal](bugs/two-runs-began-with-the-same-seal.md) |
+| With their fix | 2701101006500 | 8,000 | |
+| b8d5eecc and 4b0a0f73 | 2701101014500 | 5,000 | 2701101015540: [the check of replies](bugs/the-check-of-replies-did-not-wait-for-a-dispute.md). 2701101016811: [a cancelled dependent](bugs/a-late-fault-reached-a-cancelled-dependent.md) |
+| With the last fix, d8109473 | 2701101019500 | 1,500 | |
+
+Between the second failure and the third, 11,082 passed in a row, over four builds, the first of them without that fix. The last 4,188 passed. With four failures in 21,000 seeds, such a run proves little.

@@ -50,6 +50,9 @@ Nodes were profiled during the first two. [Their memory](bugs/a-new-replica-pass
 - **3,626 ms** held all sessions while a returned zone's three replicas caught up. They have since been [paced](background-work.md), which no soak has had.
 - **3,545 ms** held one session's reply, though its message was acknowledged at once, while new replicas caught up. It is not traced, and neither is the 1,081 ms.
 
+A later whole run **passed all eleven checks** on a shared disk: the fresh seed 1031859727, just before 572fd601, on six cores of a busy machine. Its longest stall at a fault was 591 ms, and the largest node held 814 MiB.
+One stall of 1,202 ms came in the first half minute, with no fault, and is not traced. The aim is three fresh seeds. [Of three more](promise-check-13.md), one passed whole, one passed at half the length, and one failed by a fault of the audit.
+
 ## What failed
 
 **The stall of 2,177 ms** came 76 s after its zone was killed; the kill itself cost 0.1 s. The zone had returned, and three new replicas each read 28 minutes of history at once. That took both cores, and the control lane changed its leader six times in 7 s.

@@ -88,7 +88,7 @@ On an idle machine of the same kind, `corvane --duration 10` ran three times wit
 At `--scale 4 --duration 6`, one unchecked run each with priority on a busy machine, three lanes had a p99 of 0.5 s and two of 3.5 s. One lane had not finished after 35 s.
 
 We chose a lane for every ten cores, since too few lanes cannot be mended for running jobs, and cost seconds. **A light load on a large machine pays four cores for that**, and waits no longer.
-[One feed for each worker](one-feed.md) has since made that a lane for every 24 cores.
+[One feed for each worker](one-feed.md) has since made that a lane for every 24 cores, and separate machines now [add lanes by load](lanes-by-load.md).
 
 ## The rules in force
 

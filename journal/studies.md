@@ -50,6 +50,8 @@ In one run each, 100,000 items were accepted in 0.13 s, and the 10,000 made a Da
 - A waiting job that was cancelled still counts toward its array's 64.
 - Members' ids are fixed, so they cannot be steered away from a busy or silent lane.
 - A schedule starts single jobs, and cannot be edited or paused.
+- A script gets an item's `True` as `--name`, its `False` as `--no-name`, and nothing for `None`.
+- A cron expression may have a sixth field for the seconds, which comes first.
 
 ## Second reading
 

@@ -32,7 +32,7 @@ The last two rows also had the [order of decisions](#what-lost) that was dropped
 ## The collector
 
 At a high load, the slowest routes met two workers that were collecting together, since a burst fills all copies' heaps at once. Nodes now have turns of 300 ms by the clock, and collect in their turn before they must.
-That uses only part of the room, so the room is now for 8 s of garbage, not 4. It stays within an eighth of a node's limit, and five times what is live.
+That uses only part of the room, so the room became that for 8 s of garbage, not 4, [until memory mattered more](less-memory.md). It stays within an eighth of a node's limit, and five times what is live.
 Journal nodes get it too, but only while they log over 2 MiB a second. Without that condition, readers of logs took one to 1,407 MiB in `reprise audit telemetry`, which allows 1,024.
 
 | Worst class's p99 | With | Without |

@@ -106,8 +106,9 @@ These were weighed on paper.
 Its replicas report no standing. They are never taken for faster or emptier, since they would give the lead back to the preferred node, and a new leader still yields when one asks. New followers do not ask.
 So an old leader with only new followers is left for silence, for a delay beyond the grace, or by its own rules, and no longer for a smaller delay.
 
-## The beat, which stays
+## The beat, which stayed at first
 
+The rule below was [taken later](paying-for-messages.md), with others that save more packets than it adds.
 On separate machines a lane without inputs had a beat of 2 ms, since jitter looks like a queue. [A beat that only load may lengthen](experiments/beat-by-load.patch) was timed in a rehearsal of 12 machines with 8 ms of jitter, with `corvane --scale 0.3` on four lanes, three checked runs each in turn:
 
 | | Today's beat | By load |

@@ -1,11 +1,13 @@
 package provider_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -13,11 +15,12 @@ import (
 	"github.com/reprise-grid/reprise/provider"
 )
 
+// twoWindows takes the length of its second window.
 const twoWindows = `
 def work():
     start = now() + 1
-    first, second = book("mint/dial", 0.5, at = start, wait = False), book("mint/dial", 0.5, at = start + 0.6, wait = False)
-    run(first, {}, wait = False)
+    first, second = book("mint/dial", 0.5, at = start, wait = False), book("mint/dial", %g, at = start + 0.6, wait = False)
+    run(first, {"keep": True}, wait = False)
     return run(second, {}).error
 
 def main(args):
@@ -27,12 +30,24 @@ def main(args):
 
 func TestAWindowThatAnOutstayingCommandTakesIsAFault(t *testing.T) {
 	t.Parallel()
+	mustFaultATakenWindow(t, 2*time.Second)
+}
+
+func TestSoIsOneThatIsShorterThanALease(t *testing.T) {
+	t.Parallel()
+	mustFaultATakenWindow(t, 500*time.Millisecond)
+}
+
+func mustFaultATakenWindow(t *testing.T, length time.Duration) {
 	c := newCluster(t)
 	c.Start(c.Nodes()...)
-	var kept atomic.Bool
-	dial := provider.Device{Name: "dial", Domain: reprisev1.Domain_DOMAIN_ANALOG, Size: 1, Run: func(context.Context, *provider.Command) (any, error) {
-		kept.Store(true)
-		<-t.Context().Done()
+	keeps := make(chan context.CancelFunc, 1)
+	dial := provider.Device{Name: "dial", Domain: reprisev1.Domain_DOMAIN_ANALOG, Size: 1, Run: func(_ context.Context, command *provider.Command) (any, error) {
+		if bytes.Contains(command.Program, []byte("keep")) {
+			kept, release := context.WithCancel(t.Context())
+			keeps <- release
+			<-kept.Done()
+		}
 		return 0, nil
 	}}
 	var serving sync.WaitGroup
@@ -43,15 +58,18 @@ func TestAWindowThatAnOutstayingCommandTakesIsAFault(t *testing.T) {
 		}
 	})
 	awaitDevice(t, c)
-	var job *reprisev1.Job
-	for tries := 0; !kept.Load(); tries++ { // A busy machine may miss the windows.
-		if tries == 10 {
-			t.Fatalf("no command ran: %v", job)
+	for range 10 { // A busy machine may miss either window.
+		job := c.Wait(c.Submit(fmt.Sprintf(twoWindows, length.Seconds()), nil))
+		if len(keeps) == 0 {
+			continue
 		}
-		job = c.Wait(c.Submit(twoWindows, nil))
+		faults := must(client.Call(t.Context(), c.Client, client.API.ListFaults, &reprisev1.ListFaultsRequest{Job: job.Id})).Faults
+		if slices.ContainsFunc(faults, func(f *reprisev1.Fault) bool { return !grid.IsLapse(f) }) {
+			return
+		} else if len(faults) == 0 && length > time.Second { // A stall can take all of a shorter one, and is no fault.
+			t.Fatalf("the second window's command ended with %s, and no fault says why", job.Result.GetJson())
+		}
+		(<-keeps)()
 	}
-	faults := must(client.Call(t.Context(), c.Client, client.API.ListFaults, &reprisev1.ListFaultsRequest{Job: job.Id})).Faults
-	if !slices.ContainsFunc(faults, func(f *reprisev1.Fault) bool { return !grid.IsLapse(f) }) {
-		t.Errorf("the second window's command ended with %s, and no fault says why", job.Result.GetJson())
-	}
+	t.Error("no try had a fault for the second window")
 }

@@ -30,7 +30,7 @@ type Config struct {
 	// Until then neither Run nor Check is called. Without it, such a process is asked to hand over.
 	Standby bool
 	// StopsWithin is how long the equipment may go on after Run's context ends, or this process dies. A successor waits for that, but never
-	// past the window's end. With 0, a standby waits for that end, and a start without Standby for five seconds.
+	// past the window's end. With 0 it waits for that end, so after a crash the device is idle for the rest of an open window.
 	StopsWithin time.Duration
 	// Release names the provider's build in `reprise cluster`.
 	Release string
@@ -92,6 +92,9 @@ func Serve(ctx context.Context, c Config, devices ...Device) error {
 	}
 	if c.Log == nil {
 		c.Log = node.NewLog(os.Stderr, id)
+	}
+	if c.StopsWithin == 0 {
+		c.Log.Info("after a crash, each device stays idle until its open window ends; to shorten that, say with stops_within how soon the equipment stops")
 	}
 	return node.Run(ctx, node.Options{
 		Cluster: cluster, ID: id, Release: c.Release, Log: c.Log, Standby: c.Standby,

@@ -5,5 +5,10 @@ import "embed"
 
 // Source has the package under src/reprise.
 //
-//go:embed src/reprise/*.py src/reprise/*.star src/reprise/*/*.py
+//go:embed src/reprise/*.py src/reprise/*.star src/reprise/*/*.py src/reprise/qiskit/*/*.py
 var Source embed.FS
+
+// Project is its pyproject.toml.
+//
+//go:embed pyproject.toml
+var Project []byte

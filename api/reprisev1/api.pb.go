@@ -72,7 +72,7 @@ func (x SendRequest_Partly) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SendRequest_Partly.Descriptor instead.
 func (SendRequest_Partly) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19, 0}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type SubmitRequest struct {
@@ -834,6 +834,104 @@ func (x *CancelResponse) GetJob() *Job {
 	return nil
 }
 
+type ConfirmJobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Without this, the job gets only the windows that cannot have been open in the lost history, and commands in any other get outcome_unknown.
+	// With it, the job gets all that are still to come and may book more, so it may repeat commands that have run.
+	AllowRepeats  bool `protobuf:"varint,2,opt,name=allow_repeats,json=allowRepeats,proto3" json:"allow_repeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmJobRequest) Reset() {
+	*x = ConfirmJobRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmJobRequest) ProtoMessage() {}
+
+func (x *ConfirmJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmJobRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmJobRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConfirmJobRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ConfirmJobRequest) GetAllowRepeats() bool {
+	if x != nil {
+		return x.AllowRepeats
+	}
+	return false
+}
+
+type ConfirmJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmJobResponse) Reset() {
+	*x = ConfirmJobResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmJobResponse) ProtoMessage() {}
+
+func (x *ConfirmJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmJobResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmJobResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ConfirmJobResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 type FinishRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -843,7 +941,7 @@ type FinishRequest struct {
 
 func (x *FinishRequest) Reset() {
 	*x = FinishRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +953,7 @@ func (x *FinishRequest) String() string {
 func (*FinishRequest) ProtoMessage() {}
 
 func (x *FinishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[14]
+	mi := &file_reprise_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +966,7 @@ func (x *FinishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRequest.ProtoReflect.Descriptor instead.
 func (*FinishRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinishRequest) GetJob() uint64 {
@@ -887,7 +985,7 @@ type FinishResponse struct {
 
 func (x *FinishResponse) Reset() {
 	*x = FinishResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +997,7 @@ func (x *FinishResponse) String() string {
 func (*FinishResponse) ProtoMessage() {}
 
 func (x *FinishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[15]
+	mi := &file_reprise_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1010,7 @@ func (x *FinishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishResponse.ProtoReflect.Descriptor instead.
 func (*FinishResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinishResponse) GetJob() *Job {
@@ -932,7 +1030,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1042,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[16]
+	mi := &file_reprise_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1055,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShareRequest) GetJob() uint64 {
@@ -983,7 +1081,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1093,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[17]
+	mi := &file_reprise_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1106,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShareResponse) GetJob() *Job {
@@ -1041,7 +1139,7 @@ type ClientMessage struct {
 
 func (x *ClientMessage) Reset() {
 	*x = ClientMessage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1151,7 @@ func (x *ClientMessage) String() string {
 func (*ClientMessage) ProtoMessage() {}
 
 func (x *ClientMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[18]
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1164,7 @@ func (x *ClientMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientMessage.ProtoReflect.Descriptor instead.
 func (*ClientMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClientMessage) GetJob() uint64 {
@@ -1149,7 +1247,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1259,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[19]
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1272,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SendRequest) GetSession() string {
@@ -1227,7 +1325,7 @@ type Unsaved struct {
 
 func (x *Unsaved) Reset() {
 	*x = Unsaved{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1337,7 @@ func (x *Unsaved) String() string {
 func (*Unsaved) ProtoMessage() {}
 
 func (x *Unsaved) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1350,7 @@ func (x *Unsaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsaved.ProtoReflect.Descriptor instead.
 func (*Unsaved) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unsaved) GetJob() uint64 {
@@ -1299,7 +1397,7 @@ type SendResponse struct {
 
 func (x *SendResponse) Reset() {
 	*x = SendResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1409,7 @@ func (x *SendResponse) String() string {
 func (*SendResponse) ProtoMessage() {}
 
 func (x *SendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1422,7 @@ func (x *SendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendResponse.ProtoReflect.Descriptor instead.
 func (*SendResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SendResponse) GetEpoch() uint64 {
@@ -1360,21 +1458,17 @@ type Reply struct {
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Part  uint32                 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
 	// Counts from 1 in its part. A stream that goes on from a cursor may repeat a reply.
-	Number  uint64   `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Epoch   uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Tag     int64    `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
-	Payload *Payload `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
-	// It is always 0.
-	//
-	// Deprecated: Marked as deprecated in reprise/v1/api.proto.
-	OthersBefore  uint64 `protobuf:"varint,7,opt,name=others_before,json=othersBefore,proto3" json:"others_before,omitempty"`
+	Number        uint64   `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Epoch         uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Tag           int64    `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	Payload       *Payload `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1480,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1493,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reply) GetJob() uint64 {
@@ -1444,21 +1538,9 @@ func (x *Reply) GetPayload() *Payload {
 	return nil
 }
 
-// Deprecated: Marked as deprecated in reprise/v1/api.proto.
-func (x *Reply) GetOthersBefore() uint64 {
-	if x != nil {
-		return x.OthersBefore
-	}
-	return 0
-}
-
 type RepliesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	// It has no effect.
-	//
-	// Deprecated: Marked as deprecated in reprise/v1/api.proto.
-	TellWithheld bool `protobuf:"varint,2,opt,name=tell_withheld,json=tellWithheld,proto3" json:"tell_withheld,omitempty"`
 	// Up to 1,024 jobs to hear although the session has not written to them.
 	Jobs []uint64 `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
 	// Go on from the last cursor of an earlier stream, at any node. Without one, the stream begins now.
@@ -1482,7 +1564,7 @@ type RepliesRequest struct {
 
 func (x *RepliesRequest) Reset() {
 	*x = RepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1576,7 @@ func (x *RepliesRequest) String() string {
 func (*RepliesRequest) ProtoMessage() {}
 
 func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1589,7 @@ func (x *RepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesRequest.ProtoReflect.Descriptor instead.
 func (*RepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepliesRequest) GetSession() string {
@@ -1515,14 +1597,6 @@ func (x *RepliesRequest) GetSession() string {
 		return x.Session
 	}
 	return ""
-}
-
-// Deprecated: Marked as deprecated in reprise/v1/api.proto.
-func (x *RepliesRequest) GetTellWithheld() bool {
-	if x != nil {
-		return x.TellWithheld
-	}
-	return false
 }
 
 func (x *RepliesRequest) GetJobs() []uint64 {
@@ -1594,7 +1668,7 @@ type ReceivedReply struct {
 
 func (x *ReceivedReply) Reset() {
 	*x = ReceivedReply{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1680,7 @@ func (x *ReceivedReply) String() string {
 func (*ReceivedReply) ProtoMessage() {}
 
 func (x *ReceivedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1693,7 @@ func (x *ReceivedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceivedReply.ProtoReflect.Descriptor instead.
 func (*ReceivedReply) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReceivedReply) GetAddress() uint64 {
@@ -1666,7 +1740,7 @@ type ReadRepliesRequest struct {
 
 func (x *ReadRepliesRequest) Reset() {
 	*x = ReadRepliesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1752,7 @@ func (x *ReadRepliesRequest) String() string {
 func (*ReadRepliesRequest) ProtoMessage() {}
 
 func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1765,7 @@ func (x *ReadRepliesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadRepliesRequest) GetSessions() []string {
@@ -1740,7 +1814,7 @@ type RepliesResponse struct {
 
 func (x *RepliesResponse) Reset() {
 	*x = RepliesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1826,7 @@ func (x *RepliesResponse) String() string {
 func (*RepliesResponse) ProtoMessage() {}
 
 func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1839,7 @@ func (x *RepliesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepliesResponse.ProtoReflect.Descriptor instead.
 func (*RepliesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RepliesResponse) GetReplies() []*Reply {
@@ -1824,7 +1898,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1910,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1923,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LogsRequest) GetJob() uint64 {
@@ -1908,7 +1982,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1994,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2007,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Block) GetEpoch() uint64 {
@@ -1983,7 +2057,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2069,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2082,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogsResponse) GetBlocks() []*Block {
@@ -2040,7 +2114,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2126,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2139,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 type ListDevicesResponse struct {
@@ -2077,7 +2151,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2163,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2176,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListDevicesResponse) GetDevices() []*Device {
@@ -2134,7 +2208,7 @@ type ControlDeviceRequest struct {
 
 func (x *ControlDeviceRequest) Reset() {
 	*x = ControlDeviceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2220,7 @@ func (x *ControlDeviceRequest) String() string {
 func (*ControlDeviceRequest) ProtoMessage() {}
 
 func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2233,7 @@ func (x *ControlDeviceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceRequest.ProtoReflect.Descriptor instead.
 func (*ControlDeviceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ControlDeviceRequest) GetTarget() string {
@@ -2212,7 +2286,7 @@ type ControlDeviceResponse struct {
 
 func (x *ControlDeviceResponse) Reset() {
 	*x = ControlDeviceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2298,7 @@ func (x *ControlDeviceResponse) String() string {
 func (*ControlDeviceResponse) ProtoMessage() {}
 
 func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2311,7 @@ func (x *ControlDeviceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlDeviceResponse.ProtoReflect.Descriptor instead.
 func (*ControlDeviceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 type ListReservationsRequest struct {
@@ -2254,7 +2328,7 @@ type ListReservationsRequest struct {
 
 func (x *ListReservationsRequest) Reset() {
 	*x = ListReservationsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2340,7 @@ func (x *ListReservationsRequest) String() string {
 func (*ListReservationsRequest) ProtoMessage() {}
 
 func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2353,7 @@ func (x *ListReservationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsRequest.ProtoReflect.Descriptor instead.
 func (*ListReservationsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListReservationsRequest) GetDevice() string {
@@ -2326,7 +2400,7 @@ type ListReservationsResponse struct {
 
 func (x *ListReservationsResponse) Reset() {
 	*x = ListReservationsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2412,7 @@ func (x *ListReservationsResponse) String() string {
 func (*ListReservationsResponse) ProtoMessage() {}
 
 func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2425,7 @@ func (x *ListReservationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReservationsResponse.ProtoReflect.Descriptor instead.
 func (*ListReservationsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListReservationsResponse) GetReservations() []*Reservation {
@@ -2375,7 +2449,7 @@ type ListFaultsRequest struct {
 
 func (x *ListFaultsRequest) Reset() {
 	*x = ListFaultsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2461,7 @@ func (x *ListFaultsRequest) String() string {
 func (*ListFaultsRequest) ProtoMessage() {}
 
 func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2474,7 @@ func (x *ListFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ListFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListFaultsRequest) GetFault() uint64 {
@@ -2442,7 +2516,7 @@ type ListFaultsResponse struct {
 
 func (x *ListFaultsResponse) Reset() {
 	*x = ListFaultsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2528,7 @@ func (x *ListFaultsResponse) String() string {
 func (*ListFaultsResponse) ProtoMessage() {}
 
 func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[37]
+	mi := &file_reprise_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2541,7 @@ func (x *ListFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ListFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListFaultsResponse) GetFaults() []*Fault {
@@ -2493,7 +2567,7 @@ type ReplayJobRequest struct {
 
 func (x *ReplayJobRequest) Reset() {
 	*x = ReplayJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2579,7 @@ func (x *ReplayJobRequest) String() string {
 func (*ReplayJobRequest) ProtoMessage() {}
 
 func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[38]
+	mi := &file_reprise_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2592,7 @@ func (x *ReplayJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobRequest.ProtoReflect.Descriptor instead.
 func (*ReplayJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplayJobRequest) GetJob() uint64 {
@@ -2543,7 +2617,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2629,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[39]
+	mi := &file_reprise_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2642,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Divergence) GetEpoch() uint64 {
@@ -2629,7 +2703,7 @@ type ReplayJobResponse struct {
 
 func (x *ReplayJobResponse) Reset() {
 	*x = ReplayJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2715,7 @@ func (x *ReplayJobResponse) String() string {
 func (*ReplayJobResponse) ProtoMessage() {}
 
 func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[40]
+	mi := &file_reprise_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2728,7 @@ func (x *ReplayJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayJobResponse.ProtoReflect.Descriptor instead.
 func (*ReplayJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplayJobResponse) GetEpochsVerified() uint64 {
@@ -2708,7 +2782,7 @@ type ExportJobRequest struct {
 
 func (x *ExportJobRequest) Reset() {
 	*x = ExportJobRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2794,7 @@ func (x *ExportJobRequest) String() string {
 func (*ExportJobRequest) ProtoMessage() {}
 
 func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[41]
+	mi := &file_reprise_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2807,7 @@ func (x *ExportJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobRequest.ProtoReflect.Descriptor instead.
 func (*ExportJobRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportJobRequest) GetJob() uint64 {
@@ -2754,7 +2828,7 @@ type ExportJobResponse struct {
 
 func (x *ExportJobResponse) Reset() {
 	*x = ExportJobResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2840,7 @@ func (x *ExportJobResponse) String() string {
 func (*ExportJobResponse) ProtoMessage() {}
 
 func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[42]
+	mi := &file_reprise_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2853,7 @@ func (x *ExportJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportJobResponse.ProtoReflect.Descriptor instead.
 func (*ExportJobResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExportJobResponse) GetOffset() uint64 {
@@ -2807,7 +2881,7 @@ type ExportTelemetryRequest struct {
 
 func (x *ExportTelemetryRequest) Reset() {
 	*x = ExportTelemetryRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2893,7 @@ func (x *ExportTelemetryRequest) String() string {
 func (*ExportTelemetryRequest) ProtoMessage() {}
 
 func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[43]
+	mi := &file_reprise_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2906,7 @@ func (x *ExportTelemetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryRequest.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportTelemetryRequest) GetJob() uint64 {
@@ -2860,7 +2934,7 @@ type ExportTelemetryResponse struct {
 
 func (x *ExportTelemetryResponse) Reset() {
 	*x = ExportTelemetryResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2946,7 @@ func (x *ExportTelemetryResponse) String() string {
 func (*ExportTelemetryResponse) ProtoMessage() {}
 
 func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[44]
+	mi := &file_reprise_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2959,7 @@ func (x *ExportTelemetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTelemetryResponse.ProtoReflect.Descriptor instead.
 func (*ExportTelemetryResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExportTelemetryResponse) GetOffset() uint64 {
@@ -2910,7 +2984,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2996,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[45]
+	mi := &file_reprise_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3009,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 type CheckpointResponse struct {
@@ -2947,7 +3021,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3033,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[46]
+	mi := &file_reprise_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3046,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CheckpointResponse) GetEpoch() uint64 {
@@ -2991,14 +3065,17 @@ type GetClusterRequest struct {
 	// With with_nodes: also say which names are taken.
 	// It is off, as the call then fails without a majority: set it to name a new node. Gain not measured
 	// (journal/bugs/an-older-folder-gave-a-name-twice.md).
-	WithNames     bool `protobuf:"varint,2,opt,name=with_names,json=withNames,proto3" json:"with_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WithNames bool `protobuf:"varint,2,opt,name=with_names,json=withNames,proto3" json:"with_names,omitempty"`
+	// Also list the runners' environments. It is off, as the call then fails without a majority: set it to choose one. Gain not measured
+	// (journal/packages.md).
+	WithEnvironments bool `protobuf:"varint,330,opt,name=with_environments,json=withEnvironments,proto3" json:"with_environments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3087,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[47]
+	mi := &file_reprise_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3100,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetClusterRequest) GetWithNodes() bool {
@@ -3040,9 +3117,18 @@ func (x *GetClusterRequest) GetWithNames() bool {
 	return false
 }
 
+func (x *GetClusterRequest) GetWithEnvironments() bool {
+	if x != nil {
+		return x.WithEnvironments
+	}
+	return false
+}
+
 type GetClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The names of the Python environments that any runner offers, if they were asked for.
+	Environments []string `protobuf:"bytes,330,rep,name=environments,proto3" json:"environments,omitempty"`
+	Epoch        uint64   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Hashes are saved through this epoch.
 	VerifiedEpoch   uint64        `protobuf:"varint,2,opt,name=verified_epoch,json=verifiedEpoch,proto3" json:"verified_epoch,omitempty"`
 	Lanes           []*LaneStatus `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
@@ -3066,14 +3152,16 @@ type GetClusterResponse struct {
 	// Set with with_nodes, unless the node is cut off.
 	Tolerance *Tolerance `protobuf:"bytes,51,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
 	// What is no problem yet, or would make the cluster safer or larger. Set with with_nodes.
-	Warnings      []string `protobuf:"bytes,52,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string `protobuf:"bytes,52,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Those of the problems that are about devices, which only their providers can mend. Set with with_nodes.
+	DeviceProblems []string `protobuf:"bytes,300,rep,name=device_problems,json=deviceProblems,proto3" json:"device_problems,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3173,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[48]
+	mi := &file_reprise_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3186,14 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *GetClusterResponse) GetEnvironments() []string {
+	if x != nil {
+		return x.Environments
+	}
+	return nil
 }
 
 func (x *GetClusterResponse) GetEpoch() uint64 {
@@ -3206,6 +3301,13 @@ func (x *GetClusterResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *GetClusterResponse) GetDeviceProblems() []string {
+	if x != nil {
+		return x.DeviceProblems
+	}
+	return nil
+}
+
 type LaneStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lane  uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -3238,7 +3340,7 @@ type LaneStatus struct {
 
 func (x *LaneStatus) Reset() {
 	*x = LaneStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3352,7 @@ func (x *LaneStatus) String() string {
 func (*LaneStatus) ProtoMessage() {}
 
 func (x *LaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[49]
+	mi := &file_reprise_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3365,7 @@ func (x *LaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneStatus.ProtoReflect.Descriptor instead.
 func (*LaneStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LaneStatus) GetLane() uint32 {
@@ -3386,7 +3488,7 @@ type ListNodeUsageRequest struct {
 
 func (x *ListNodeUsageRequest) Reset() {
 	*x = ListNodeUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3500,7 @@ func (x *ListNodeUsageRequest) String() string {
 func (*ListNodeUsageRequest) ProtoMessage() {}
 
 func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[50]
+	mi := &file_reprise_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3513,7 @@ func (x *ListNodeUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 type ListNodeUsageResponse struct {
@@ -3424,7 +3526,7 @@ type ListNodeUsageResponse struct {
 
 func (x *ListNodeUsageResponse) Reset() {
 	*x = ListNodeUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3538,7 @@ func (x *ListNodeUsageResponse) String() string {
 func (*ListNodeUsageResponse) ProtoMessage() {}
 
 func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[51]
+	mi := &file_reprise_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3551,7 @@ func (x *ListNodeUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListNodeUsageResponse) GetNodes() []*NodeUsage {
@@ -3486,7 +3588,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3600,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[52]
+	mi := &file_reprise_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3613,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NodeUsage) GetNode() string {
@@ -3608,7 +3710,7 @@ type StageTimes struct {
 
 func (x *StageTimes) Reset() {
 	*x = StageTimes{}
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3722,7 @@ func (x *StageTimes) String() string {
 func (*StageTimes) ProtoMessage() {}
 
 func (x *StageTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[53]
+	mi := &file_reprise_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3735,7 @@ func (x *StageTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTimes.ProtoReflect.Descriptor instead.
 func (*StageTimes) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StageTimes) GetCounts() []uint64 {
@@ -3659,7 +3761,7 @@ type MachineUsage struct {
 
 func (x *MachineUsage) Reset() {
 	*x = MachineUsage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3773,7 @@ func (x *MachineUsage) String() string {
 func (*MachineUsage) ProtoMessage() {}
 
 func (x *MachineUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[54]
+	mi := &file_reprise_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3786,7 @@ func (x *MachineUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineUsage.ProtoReflect.Descriptor instead.
 func (*MachineUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *MachineUsage) GetId() string {
@@ -3736,7 +3838,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3850,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[55]
+	mi := &file_reprise_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3863,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3810,7 +3912,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3924,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[56]
+	mi := &file_reprise_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3937,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3895,7 +3997,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4009,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[57]
+	mi := &file_reprise_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4022,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type WhoAmIResponse struct {
@@ -3937,7 +4039,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4051,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[58]
+	mi := &file_reprise_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4064,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WhoAmIResponse) GetUser() string {
@@ -4013,7 +4115,7 @@ type TokenInfo struct {
 
 func (x *TokenInfo) Reset() {
 	*x = TokenInfo{}
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4127,7 @@ func (x *TokenInfo) String() string {
 func (*TokenInfo) ProtoMessage() {}
 
 func (x *TokenInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[59]
+	mi := &file_reprise_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4140,7 @@ func (x *TokenInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenInfo.ProtoReflect.Descriptor instead.
 func (*TokenInfo) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *TokenInfo) GetId() string {
@@ -4124,7 +4226,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4238,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[60]
+	mi := &file_reprise_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4251,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CreateTokenRequest) GetUser() string {
@@ -4205,7 +4307,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4319,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[61]
+	mi := &file_reprise_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4332,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateTokenResponse) GetInfo() *TokenInfo {
@@ -4255,7 +4357,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4369,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[62]
+	mi := &file_reprise_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4382,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 type ListTokensResponse struct {
@@ -4292,7 +4394,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4406,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[63]
+	mi := &file_reprise_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4419,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListTokensResponse) GetTokens() []*TokenInfo {
@@ -4340,7 +4442,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4454,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[64]
+	mi := &file_reprise_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4467,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4397,7 +4499,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4511,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[65]
+	mi := &file_reprise_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4524,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 // Device time that a project's members may book in each period.
@@ -4440,7 +4542,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4554,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[66]
+	mi := &file_reprise_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4567,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Quota) GetProject() string {
@@ -4509,7 +4611,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4623,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[67]
+	mi := &file_reprise_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4636,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -4566,7 +4668,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4680,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[68]
+	mi := &file_reprise_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4693,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 type Usage struct {
@@ -4605,7 +4707,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4617,7 +4719,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[69]
+	mi := &file_reprise_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4630,7 +4732,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Usage) GetQuota() *Quota {
@@ -4662,7 +4764,7 @@ type ListUsageRequest struct {
 
 func (x *ListUsageRequest) Reset() {
 	*x = ListUsageRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[70]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4776,7 @@ func (x *ListUsageRequest) String() string {
 func (*ListUsageRequest) ProtoMessage() {}
 
 func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[70]
+	mi := &file_reprise_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4789,7 @@ func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListUsageRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 type ListUsageResponse struct {
@@ -4699,7 +4801,7 @@ type ListUsageResponse struct {
 
 func (x *ListUsageResponse) Reset() {
 	*x = ListUsageResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[71]
+	mi := &file_reprise_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +4813,7 @@ func (x *ListUsageResponse) String() string {
 func (*ListUsageResponse) ProtoMessage() {}
 
 func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[71]
+	mi := &file_reprise_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4826,7 @@ func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListUsageResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListUsageResponse) GetUsage() []*Usage {
@@ -4751,7 +4853,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[72]
+	mi := &file_reprise_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4865,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[72]
+	mi := &file_reprise_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4878,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SetMaintenanceRequest) GetRequestId() string {
@@ -4825,7 +4927,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[73]
+	mi := &file_reprise_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4939,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[73]
+	mi := &file_reprise_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +4952,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SetMaintenanceResponse) GetOverlapped() []*Reservation {
@@ -4883,7 +4985,7 @@ type GetVersionRequest struct {
 
 func (x *GetVersionRequest) Reset() {
 	*x = GetVersionRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[74]
+	mi := &file_reprise_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4997,7 @@ func (x *GetVersionRequest) String() string {
 func (*GetVersionRequest) ProtoMessage() {}
 
 func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[74]
+	mi := &file_reprise_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +5010,7 @@ func (x *GetVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetVersionRequest) GetChange() isGetVersionRequest_Change {
@@ -5006,7 +5108,7 @@ type GetVersionResponse struct {
 
 func (x *GetVersionResponse) Reset() {
 	*x = GetVersionResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[75]
+	mi := &file_reprise_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5018,7 +5120,7 @@ func (x *GetVersionResponse) String() string {
 func (*GetVersionResponse) ProtoMessage() {}
 
 func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[75]
+	mi := &file_reprise_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5031,7 +5133,7 @@ func (x *GetVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GetVersionResponse) GetVersion() string {
@@ -5052,7 +5154,7 @@ type ReadRepliesRequest_Job struct {
 
 func (x *ReadRepliesRequest_Job) Reset() {
 	*x = ReadRepliesRequest_Job{}
-	mi := &file_reprise_v1_api_proto_msgTypes[78]
+	mi := &file_reprise_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5166,7 @@ func (x *ReadRepliesRequest_Job) String() string {
 func (*ReadRepliesRequest_Job) ProtoMessage() {}
 
 func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[78]
+	mi := &file_reprise_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5179,7 @@ func (x *ReadRepliesRequest_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRepliesRequest_Job.ProtoReflect.Descriptor instead.
 func (*ReadRepliesRequest_Job) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25, 0}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *ReadRepliesRequest_Job) GetId() uint64 {
@@ -5156,6 +5258,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"3\n" +
 	"\x0eCancelResponse\x12!\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"J\n" +
+	"\x11ConfirmJobRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12#\n" +
+	"\rallow_repeats\x18\x02 \x01(\bR\fallowRepeats\"7\n" +
+	"\x12ConfirmJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"!\n" +
 	"\rFinishRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"3\n" +
@@ -5198,18 +5305,16 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\areplies\x18\x02 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12-\n" +
 	"\aunsaved\x18\x03 \x03(\v2\x13.reprise.v1.UnsavedR\aunsaved\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xc5\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xa2\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12'\n" +
-	"\rothers_before\x18\a \x01(\x04B\x02\x18\x01R\fothersBefore\"\xd3\x02\n" +
+	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayloadJ\x04\b\a\x10\b\"\xb0\x02\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\x12'\n" +
-	"\rtell_withheld\x18\x02 \x01(\bB\x02\x18\x01R\ftellWithheld\x12\x12\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x18\n" +
 	"\awritten\x18\x05 \x03(\x04R\awritten\x12\x1f\n" +
@@ -5219,7 +5324,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0eother_sessions\x18\b \x03(\tR\rotherSessions\x12\x16\n" +
 	"\x06resume\x18\t \x01(\bR\x06resume\x125\n" +
 	"\breceived\x18\n" +
-	" \x03(\v2\x19.reprise.v1.ReceivedReplyR\breceived\"g\n" +
+	" \x03(\v2\x19.reprise.v1.ReceivedReplyR\breceivedJ\x04\b\x02\x10\x03\"g\n" +
 	"\rReceivedReply\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -5320,13 +5425,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x13\n" +
 	"\x11CheckpointRequest\"*\n" +
 	"\x12CheckpointResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"Q\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x7f\n" +
 	"\x11GetClusterRequest\x12\x1d\n" +
 	"\n" +
 	"with_nodes\x18\x01 \x01(\bR\twithNodes\x12\x1d\n" +
 	"\n" +
-	"with_names\x18\x02 \x01(\bR\twithNames\"\xbf\x04\n" +
-	"\x12GetClusterResponse\x12\x14\n" +
+	"with_names\x18\x02 \x01(\bR\twithNames\x12,\n" +
+	"\x11with_environments\x18\xca\x02 \x01(\bR\x10withEnvironments\"\x8e\x05\n" +
+	"\x12GetClusterResponse\x12#\n" +
+	"\fenvironments\x18\xca\x02 \x03(\tR\fenvironments\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0everified_epoch\x18\x02 \x01(\x04R\rverifiedEpoch\x12,\n" +
 	"\x05lanes\x18\x03 \x03(\v2\x16.reprise.v1.LaneStatusR\x05lanes\x12\x1a\n" +
@@ -5342,7 +5449,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\tunreached\x18\x15 \x03(\tR\tunreached\x120\n" +
 	"\x06causes\x182 \x03(\v2\x18.reprise.v1.ProblemGroupR\x06causes\x123\n" +
 	"\ttolerance\x183 \x01(\v2\x15.reprise.v1.ToleranceR\ttolerance\x12\x1a\n" +
-	"\bwarnings\x184 \x03(\tR\bwarnings\"\xb3\x04\n" +
+	"\bwarnings\x184 \x03(\tR\bwarnings\x12(\n" +
+	"\x0fdevice_problems\x18\xac\x02 \x03(\tR\x0edeviceProblems\"\xb3\x04\n" +
 	"\n" +
 	"LaneStatus\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
@@ -5491,7 +5599,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\tretention\x18\x96\x01 \x01(\v2\x1f.reprise.v1.SetRetentionRequestH\x00R\tretentionB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion2\x9e\x1f\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion2\xeb\x1f\n" +
 	"\x0eRepriseService\x12?\n" +
 	"\x06Submit\x12\x19.reprise.v1.SubmitRequest\x1a\x1a.reprise.v1.SubmitResponse\x12K\n" +
 	"\n" +
@@ -5502,7 +5610,9 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\bListJobs\x12\x1b.reprise.v1.ListJobsRequest\x1a\x1c.reprise.v1.ListJobsResponse\x12J\n" +
 	"\tWatchJobs\x12\x1c.reprise.v1.WatchJobsRequest\x1a\x1d.reprise.v1.WatchJobsResponse0\x01\x12?\n" +
 	"\x06Cancel\x12\x19.reprise.v1.CancelRequest\x1a\x1a.reprise.v1.CancelResponse\x12?\n" +
-	"\x06Finish\x12\x19.reprise.v1.FinishRequest\x1a\x1a.reprise.v1.FinishResponse\x12E\n" +
+	"\x06Finish\x12\x19.reprise.v1.FinishRequest\x1a\x1a.reprise.v1.FinishResponse\x12K\n" +
+	"\n" +
+	"ConfirmJob\x12\x1d.reprise.v1.ConfirmJobRequest\x1a\x1e.reprise.v1.ConfirmJobResponse\x12E\n" +
 	"\bAmendJob\x12\x1b.reprise.v1.AmendJobRequest\x1a\x1c.reprise.v1.AmendJobResponse\x12<\n" +
 	"\x05Share\x12\x18.reprise.v1.ShareRequest\x1a\x19.reprise.v1.ShareResponse\x129\n" +
 	"\x04Send\x12\x17.reprise.v1.SendRequest\x1a\x18.reprise.v1.SendResponse\x12D\n" +
@@ -5570,7 +5680,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(SendRequest_Partly)(0),          // 0: reprise.v1.SendRequest.Partly
 	(*SubmitRequest)(nil),            // 1: reprise.v1.SubmitRequest
@@ -5587,308 +5697,313 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*WatchJobsResponse)(nil),        // 12: reprise.v1.WatchJobsResponse
 	(*CancelRequest)(nil),            // 13: reprise.v1.CancelRequest
 	(*CancelResponse)(nil),           // 14: reprise.v1.CancelResponse
-	(*FinishRequest)(nil),            // 15: reprise.v1.FinishRequest
-	(*FinishResponse)(nil),           // 16: reprise.v1.FinishResponse
-	(*ShareRequest)(nil),             // 17: reprise.v1.ShareRequest
-	(*ShareResponse)(nil),            // 18: reprise.v1.ShareResponse
-	(*ClientMessage)(nil),            // 19: reprise.v1.ClientMessage
-	(*SendRequest)(nil),              // 20: reprise.v1.SendRequest
-	(*Unsaved)(nil),                  // 21: reprise.v1.Unsaved
-	(*SendResponse)(nil),             // 22: reprise.v1.SendResponse
-	(*Reply)(nil),                    // 23: reprise.v1.Reply
-	(*RepliesRequest)(nil),           // 24: reprise.v1.RepliesRequest
-	(*ReceivedReply)(nil),            // 25: reprise.v1.ReceivedReply
-	(*ReadRepliesRequest)(nil),       // 26: reprise.v1.ReadRepliesRequest
-	(*RepliesResponse)(nil),          // 27: reprise.v1.RepliesResponse
-	(*LogsRequest)(nil),              // 28: reprise.v1.LogsRequest
-	(*Block)(nil),                    // 29: reprise.v1.Block
-	(*LogsResponse)(nil),             // 30: reprise.v1.LogsResponse
-	(*ListDevicesRequest)(nil),       // 31: reprise.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),      // 32: reprise.v1.ListDevicesResponse
-	(*ControlDeviceRequest)(nil),     // 33: reprise.v1.ControlDeviceRequest
-	(*ControlDeviceResponse)(nil),    // 34: reprise.v1.ControlDeviceResponse
-	(*ListReservationsRequest)(nil),  // 35: reprise.v1.ListReservationsRequest
-	(*ListReservationsResponse)(nil), // 36: reprise.v1.ListReservationsResponse
-	(*ListFaultsRequest)(nil),        // 37: reprise.v1.ListFaultsRequest
-	(*ListFaultsResponse)(nil),       // 38: reprise.v1.ListFaultsResponse
-	(*ReplayJobRequest)(nil),         // 39: reprise.v1.ReplayJobRequest
-	(*Divergence)(nil),               // 40: reprise.v1.Divergence
-	(*ReplayJobResponse)(nil),        // 41: reprise.v1.ReplayJobResponse
-	(*ExportJobRequest)(nil),         // 42: reprise.v1.ExportJobRequest
-	(*ExportJobResponse)(nil),        // 43: reprise.v1.ExportJobResponse
-	(*ExportTelemetryRequest)(nil),   // 44: reprise.v1.ExportTelemetryRequest
-	(*ExportTelemetryResponse)(nil),  // 45: reprise.v1.ExportTelemetryResponse
-	(*CheckpointRequest)(nil),        // 46: reprise.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),       // 47: reprise.v1.CheckpointResponse
-	(*GetClusterRequest)(nil),        // 48: reprise.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),       // 49: reprise.v1.GetClusterResponse
-	(*LaneStatus)(nil),               // 50: reprise.v1.LaneStatus
-	(*ListNodeUsageRequest)(nil),     // 51: reprise.v1.ListNodeUsageRequest
-	(*ListNodeUsageResponse)(nil),    // 52: reprise.v1.ListNodeUsageResponse
-	(*NodeUsage)(nil),                // 53: reprise.v1.NodeUsage
-	(*StageTimes)(nil),               // 54: reprise.v1.StageTimes
-	(*MachineUsage)(nil),             // 55: reprise.v1.MachineUsage
-	(*ReplicaStatus)(nil),            // 56: reprise.v1.ReplicaStatus
-	(*ShardStatus)(nil),              // 57: reprise.v1.ShardStatus
-	(*WhoAmIRequest)(nil),            // 58: reprise.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),           // 59: reprise.v1.WhoAmIResponse
-	(*TokenInfo)(nil),                // 60: reprise.v1.TokenInfo
-	(*CreateTokenRequest)(nil),       // 61: reprise.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 62: reprise.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 63: reprise.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 64: reprise.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 65: reprise.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 66: reprise.v1.RevokeTokenResponse
-	(*Quota)(nil),                    // 67: reprise.v1.Quota
-	(*SetQuotaRequest)(nil),          // 68: reprise.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),         // 69: reprise.v1.SetQuotaResponse
-	(*Usage)(nil),                    // 70: reprise.v1.Usage
-	(*ListUsageRequest)(nil),         // 71: reprise.v1.ListUsageRequest
-	(*ListUsageResponse)(nil),        // 72: reprise.v1.ListUsageResponse
-	(*SetMaintenanceRequest)(nil),    // 73: reprise.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),   // 74: reprise.v1.SetMaintenanceResponse
-	(*GetVersionRequest)(nil),        // 75: reprise.v1.GetVersionRequest
-	(*GetVersionResponse)(nil),       // 76: reprise.v1.GetVersionResponse
-	nil,                              // 77: reprise.v1.ListJobsResponse.SettingsEntry
-	nil,                              // 78: reprise.v1.ListJobsResponse.ScriptArgsEntry
-	(*ReadRepliesRequest_Job)(nil),   // 79: reprise.v1.ReadRepliesRequest.Job
-	nil,                              // 80: reprise.v1.ControlDeviceRequest.SettingsEntry
-	nil,                              // 81: reprise.v1.NodeUsage.StagesEntry
-	(*JobSpec)(nil),                  // 82: reprise.v1.JobSpec
-	(*Job)(nil),                      // 83: reprise.v1.Job
-	(*Payload)(nil),                  // 84: reprise.v1.Payload
-	(*timestamppb.Timestamp)(nil),    // 85: google.protobuf.Timestamp
-	(*Record)(nil),                   // 86: reprise.v1.Record
-	(*Device)(nil),                   // 87: reprise.v1.Device
-	(*Reservation)(nil),              // 88: reprise.v1.Reservation
-	(*Fault)(nil),                    // 89: reprise.v1.Fault
-	(*Basis)(nil),                    // 90: reprise.v1.Basis
-	(*NodeStatus)(nil),               // 91: reprise.v1.NodeStatus
-	(*NodeNames)(nil),                // 92: reprise.v1.NodeNames
-	(*ProblemGroup)(nil),             // 93: reprise.v1.ProblemGroup
-	(*Tolerance)(nil),                // 94: reprise.v1.Tolerance
-	(*durationpb.Duration)(nil),      // 95: google.protobuf.Duration
-	(*SetShareRequest)(nil),          // 96: reprise.v1.SetShareRequest
-	(*SetRetentionRequest)(nil),      // 97: reprise.v1.SetRetentionRequest
-	(*AmendJobRequest)(nil),          // 98: reprise.v1.AmendJobRequest
-	(*ReadMetricRequest)(nil),        // 99: reprise.v1.ReadMetricRequest
-	(*GetSourceRequest)(nil),         // 100: reprise.v1.GetSourceRequest
-	(*DescribeDeviceRequest)(nil),    // 101: reprise.v1.DescribeDeviceRequest
-	(*InspectRequest)(nil),           // 102: reprise.v1.InspectRequest
-	(*WhyRequest)(nil),               // 103: reprise.v1.WhyRequest
-	(*DiffRequest)(nil),              // 104: reprise.v1.DiffRequest
-	(*GetScriptRequest)(nil),         // 105: reprise.v1.GetScriptRequest
-	(*KeepFilesRequest)(nil),         // 106: reprise.v1.KeepFilesRequest
-	(*StartHelperRequest)(nil),       // 107: reprise.v1.StartHelperRequest
-	(*WhatIfRequest)(nil),            // 108: reprise.v1.WhatIfRequest
-	(*ListCommandsRequest)(nil),      // 109: reprise.v1.ListCommandsRequest
-	(*RerunRequest)(nil),             // 110: reprise.v1.RerunRequest
-	(*ContinueRequest)(nil),          // 111: reprise.v1.ContinueRequest
-	(*GetHorizonRequest)(nil),        // 112: reprise.v1.GetHorizonRequest
-	(*MoveHorizonRequest)(nil),       // 113: reprise.v1.MoveHorizonRequest
-	(*ChangeTopologyRequest)(nil),    // 114: reprise.v1.ChangeTopologyRequest
-	(*DeclareLostRequest)(nil),       // 115: reprise.v1.DeclareLostRequest
-	(*ListSharesRequest)(nil),        // 116: reprise.v1.ListSharesRequest
-	(*TrySharesRequest)(nil),         // 117: reprise.v1.TrySharesRequest
-	(*AmendJobResponse)(nil),         // 118: reprise.v1.AmendJobResponse
-	(*ReadMetricResponse)(nil),       // 119: reprise.v1.ReadMetricResponse
-	(*GetSourceResponse)(nil),        // 120: reprise.v1.GetSourceResponse
-	(*DescribeDeviceResponse)(nil),   // 121: reprise.v1.DescribeDeviceResponse
-	(*InspectResponse)(nil),          // 122: reprise.v1.InspectResponse
-	(*WhyResponse)(nil),              // 123: reprise.v1.WhyResponse
-	(*DiffResponse)(nil),             // 124: reprise.v1.DiffResponse
-	(*GetScriptResponse)(nil),        // 125: reprise.v1.GetScriptResponse
-	(*KeepFilesResponse)(nil),        // 126: reprise.v1.KeepFilesResponse
-	(*StartHelperResponse)(nil),      // 127: reprise.v1.StartHelperResponse
-	(*WhatIfResponse)(nil),           // 128: reprise.v1.WhatIfResponse
-	(*ListCommandsResponse)(nil),     // 129: reprise.v1.ListCommandsResponse
-	(*RerunResponse)(nil),            // 130: reprise.v1.RerunResponse
-	(*ContinueResponse)(nil),         // 131: reprise.v1.ContinueResponse
-	(*GetHorizonResponse)(nil),       // 132: reprise.v1.GetHorizonResponse
-	(*MoveHorizonResponse)(nil),      // 133: reprise.v1.MoveHorizonResponse
-	(*SetRetentionResponse)(nil),     // 134: reprise.v1.SetRetentionResponse
-	(*ChangeTopologyResponse)(nil),   // 135: reprise.v1.ChangeTopologyResponse
-	(*DeclareLostResponse)(nil),      // 136: reprise.v1.DeclareLostResponse
-	(*SetShareResponse)(nil),         // 137: reprise.v1.SetShareResponse
-	(*ListSharesResponse)(nil),       // 138: reprise.v1.ListSharesResponse
-	(*TrySharesResponse)(nil),        // 139: reprise.v1.TrySharesResponse
+	(*ConfirmJobRequest)(nil),        // 15: reprise.v1.ConfirmJobRequest
+	(*ConfirmJobResponse)(nil),       // 16: reprise.v1.ConfirmJobResponse
+	(*FinishRequest)(nil),            // 17: reprise.v1.FinishRequest
+	(*FinishResponse)(nil),           // 18: reprise.v1.FinishResponse
+	(*ShareRequest)(nil),             // 19: reprise.v1.ShareRequest
+	(*ShareResponse)(nil),            // 20: reprise.v1.ShareResponse
+	(*ClientMessage)(nil),            // 21: reprise.v1.ClientMessage
+	(*SendRequest)(nil),              // 22: reprise.v1.SendRequest
+	(*Unsaved)(nil),                  // 23: reprise.v1.Unsaved
+	(*SendResponse)(nil),             // 24: reprise.v1.SendResponse
+	(*Reply)(nil),                    // 25: reprise.v1.Reply
+	(*RepliesRequest)(nil),           // 26: reprise.v1.RepliesRequest
+	(*ReceivedReply)(nil),            // 27: reprise.v1.ReceivedReply
+	(*ReadRepliesRequest)(nil),       // 28: reprise.v1.ReadRepliesRequest
+	(*RepliesResponse)(nil),          // 29: reprise.v1.RepliesResponse
+	(*LogsRequest)(nil),              // 30: reprise.v1.LogsRequest
+	(*Block)(nil),                    // 31: reprise.v1.Block
+	(*LogsResponse)(nil),             // 32: reprise.v1.LogsResponse
+	(*ListDevicesRequest)(nil),       // 33: reprise.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),      // 34: reprise.v1.ListDevicesResponse
+	(*ControlDeviceRequest)(nil),     // 35: reprise.v1.ControlDeviceRequest
+	(*ControlDeviceResponse)(nil),    // 36: reprise.v1.ControlDeviceResponse
+	(*ListReservationsRequest)(nil),  // 37: reprise.v1.ListReservationsRequest
+	(*ListReservationsResponse)(nil), // 38: reprise.v1.ListReservationsResponse
+	(*ListFaultsRequest)(nil),        // 39: reprise.v1.ListFaultsRequest
+	(*ListFaultsResponse)(nil),       // 40: reprise.v1.ListFaultsResponse
+	(*ReplayJobRequest)(nil),         // 41: reprise.v1.ReplayJobRequest
+	(*Divergence)(nil),               // 42: reprise.v1.Divergence
+	(*ReplayJobResponse)(nil),        // 43: reprise.v1.ReplayJobResponse
+	(*ExportJobRequest)(nil),         // 44: reprise.v1.ExportJobRequest
+	(*ExportJobResponse)(nil),        // 45: reprise.v1.ExportJobResponse
+	(*ExportTelemetryRequest)(nil),   // 46: reprise.v1.ExportTelemetryRequest
+	(*ExportTelemetryResponse)(nil),  // 47: reprise.v1.ExportTelemetryResponse
+	(*CheckpointRequest)(nil),        // 48: reprise.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),       // 49: reprise.v1.CheckpointResponse
+	(*GetClusterRequest)(nil),        // 50: reprise.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),       // 51: reprise.v1.GetClusterResponse
+	(*LaneStatus)(nil),               // 52: reprise.v1.LaneStatus
+	(*ListNodeUsageRequest)(nil),     // 53: reprise.v1.ListNodeUsageRequest
+	(*ListNodeUsageResponse)(nil),    // 54: reprise.v1.ListNodeUsageResponse
+	(*NodeUsage)(nil),                // 55: reprise.v1.NodeUsage
+	(*StageTimes)(nil),               // 56: reprise.v1.StageTimes
+	(*MachineUsage)(nil),             // 57: reprise.v1.MachineUsage
+	(*ReplicaStatus)(nil),            // 58: reprise.v1.ReplicaStatus
+	(*ShardStatus)(nil),              // 59: reprise.v1.ShardStatus
+	(*WhoAmIRequest)(nil),            // 60: reprise.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),           // 61: reprise.v1.WhoAmIResponse
+	(*TokenInfo)(nil),                // 62: reprise.v1.TokenInfo
+	(*CreateTokenRequest)(nil),       // 63: reprise.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 64: reprise.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 65: reprise.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 66: reprise.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 67: reprise.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 68: reprise.v1.RevokeTokenResponse
+	(*Quota)(nil),                    // 69: reprise.v1.Quota
+	(*SetQuotaRequest)(nil),          // 70: reprise.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),         // 71: reprise.v1.SetQuotaResponse
+	(*Usage)(nil),                    // 72: reprise.v1.Usage
+	(*ListUsageRequest)(nil),         // 73: reprise.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),        // 74: reprise.v1.ListUsageResponse
+	(*SetMaintenanceRequest)(nil),    // 75: reprise.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),   // 76: reprise.v1.SetMaintenanceResponse
+	(*GetVersionRequest)(nil),        // 77: reprise.v1.GetVersionRequest
+	(*GetVersionResponse)(nil),       // 78: reprise.v1.GetVersionResponse
+	nil,                              // 79: reprise.v1.ListJobsResponse.SettingsEntry
+	nil,                              // 80: reprise.v1.ListJobsResponse.ScriptArgsEntry
+	(*ReadRepliesRequest_Job)(nil),   // 81: reprise.v1.ReadRepliesRequest.Job
+	nil,                              // 82: reprise.v1.ControlDeviceRequest.SettingsEntry
+	nil,                              // 83: reprise.v1.NodeUsage.StagesEntry
+	(*JobSpec)(nil),                  // 84: reprise.v1.JobSpec
+	(*Job)(nil),                      // 85: reprise.v1.Job
+	(*Payload)(nil),                  // 86: reprise.v1.Payload
+	(*timestamppb.Timestamp)(nil),    // 87: google.protobuf.Timestamp
+	(*Record)(nil),                   // 88: reprise.v1.Record
+	(*Device)(nil),                   // 89: reprise.v1.Device
+	(*Reservation)(nil),              // 90: reprise.v1.Reservation
+	(*Fault)(nil),                    // 91: reprise.v1.Fault
+	(*Basis)(nil),                    // 92: reprise.v1.Basis
+	(*NodeStatus)(nil),               // 93: reprise.v1.NodeStatus
+	(*NodeNames)(nil),                // 94: reprise.v1.NodeNames
+	(*ProblemGroup)(nil),             // 95: reprise.v1.ProblemGroup
+	(*Tolerance)(nil),                // 96: reprise.v1.Tolerance
+	(*durationpb.Duration)(nil),      // 97: google.protobuf.Duration
+	(*SetShareRequest)(nil),          // 98: reprise.v1.SetShareRequest
+	(*SetRetentionRequest)(nil),      // 99: reprise.v1.SetRetentionRequest
+	(*AmendJobRequest)(nil),          // 100: reprise.v1.AmendJobRequest
+	(*ReadMetricRequest)(nil),        // 101: reprise.v1.ReadMetricRequest
+	(*GetSourceRequest)(nil),         // 102: reprise.v1.GetSourceRequest
+	(*DescribeDeviceRequest)(nil),    // 103: reprise.v1.DescribeDeviceRequest
+	(*InspectRequest)(nil),           // 104: reprise.v1.InspectRequest
+	(*WhyRequest)(nil),               // 105: reprise.v1.WhyRequest
+	(*DiffRequest)(nil),              // 106: reprise.v1.DiffRequest
+	(*GetScriptRequest)(nil),         // 107: reprise.v1.GetScriptRequest
+	(*KeepFilesRequest)(nil),         // 108: reprise.v1.KeepFilesRequest
+	(*StartHelperRequest)(nil),       // 109: reprise.v1.StartHelperRequest
+	(*WhatIfRequest)(nil),            // 110: reprise.v1.WhatIfRequest
+	(*ListCommandsRequest)(nil),      // 111: reprise.v1.ListCommandsRequest
+	(*RerunRequest)(nil),             // 112: reprise.v1.RerunRequest
+	(*ContinueRequest)(nil),          // 113: reprise.v1.ContinueRequest
+	(*GetHorizonRequest)(nil),        // 114: reprise.v1.GetHorizonRequest
+	(*MoveHorizonRequest)(nil),       // 115: reprise.v1.MoveHorizonRequest
+	(*ChangeTopologyRequest)(nil),    // 116: reprise.v1.ChangeTopologyRequest
+	(*DeclareLostRequest)(nil),       // 117: reprise.v1.DeclareLostRequest
+	(*ListSharesRequest)(nil),        // 118: reprise.v1.ListSharesRequest
+	(*TrySharesRequest)(nil),         // 119: reprise.v1.TrySharesRequest
+	(*AmendJobResponse)(nil),         // 120: reprise.v1.AmendJobResponse
+	(*ReadMetricResponse)(nil),       // 121: reprise.v1.ReadMetricResponse
+	(*GetSourceResponse)(nil),        // 122: reprise.v1.GetSourceResponse
+	(*DescribeDeviceResponse)(nil),   // 123: reprise.v1.DescribeDeviceResponse
+	(*InspectResponse)(nil),          // 124: reprise.v1.InspectResponse
+	(*WhyResponse)(nil),              // 125: reprise.v1.WhyResponse
+	(*DiffResponse)(nil),             // 126: reprise.v1.DiffResponse
+	(*GetScriptResponse)(nil),        // 127: reprise.v1.GetScriptResponse
+	(*KeepFilesResponse)(nil),        // 128: reprise.v1.KeepFilesResponse
+	(*StartHelperResponse)(nil),      // 129: reprise.v1.StartHelperResponse
+	(*WhatIfResponse)(nil),           // 130: reprise.v1.WhatIfResponse
+	(*ListCommandsResponse)(nil),     // 131: reprise.v1.ListCommandsResponse
+	(*RerunResponse)(nil),            // 132: reprise.v1.RerunResponse
+	(*ContinueResponse)(nil),         // 133: reprise.v1.ContinueResponse
+	(*GetHorizonResponse)(nil),       // 134: reprise.v1.GetHorizonResponse
+	(*MoveHorizonResponse)(nil),      // 135: reprise.v1.MoveHorizonResponse
+	(*SetRetentionResponse)(nil),     // 136: reprise.v1.SetRetentionResponse
+	(*ChangeTopologyResponse)(nil),   // 137: reprise.v1.ChangeTopologyResponse
+	(*DeclareLostResponse)(nil),      // 138: reprise.v1.DeclareLostResponse
+	(*SetShareResponse)(nil),         // 139: reprise.v1.SetShareResponse
+	(*ListSharesResponse)(nil),       // 140: reprise.v1.ListSharesResponse
+	(*TrySharesResponse)(nil),        // 141: reprise.v1.TrySharesResponse
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	82,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
-	83,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
-	83,  // 2: reprise.v1.RetryArrayResponse.job:type_name -> reprise.v1.Job
-	83,  // 3: reprise.v1.ReleaseJobResponse.job:type_name -> reprise.v1.Job
-	83,  // 4: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
-	83,  // 5: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
-	77,  // 6: reprise.v1.ListJobsResponse.settings:type_name -> reprise.v1.ListJobsResponse.SettingsEntry
-	78,  // 7: reprise.v1.ListJobsResponse.script_args:type_name -> reprise.v1.ListJobsResponse.ScriptArgsEntry
-	83,  // 8: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
-	83,  // 9: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
-	83,  // 10: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
-	83,  // 11: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
-	84,  // 12: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
-	19,  // 13: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
-	0,   // 14: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
-	23,  // 15: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
-	21,  // 16: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
-	84,  // 17: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
-	25,  // 18: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
-	79,  // 19: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
-	23,  // 20: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
-	85,  // 21: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
-	86,  // 22: reprise.v1.Block.records:type_name -> reprise.v1.Record
-	29,  // 23: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
-	85,  // 24: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
-	87,  // 25: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
-	80,  // 26: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
-	85,  // 27: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
-	85,  // 28: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
-	88,  // 29: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
-	89,  // 30: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
-	40,  // 31: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
-	90,  // 32: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
-	50,  // 33: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
-	91,  // 34: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
-	92,  // 35: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
-	93,  // 36: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
-	94,  // 37: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
-	56,  // 38: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
-	57,  // 39: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
-	53,  // 40: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
-	85,  // 41: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
-	81,  // 42: reprise.v1.NodeUsage.stages:type_name -> reprise.v1.NodeUsage.StagesEntry
-	55,  // 43: reprise.v1.NodeUsage.machine:type_name -> reprise.v1.MachineUsage
-	85,  // 44: reprise.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
-	85,  // 45: reprise.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
-	60,  // 46: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
-	60,  // 47: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
-	95,  // 48: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
-	95,  // 49: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
-	67,  // 50: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
-	67,  // 51: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
-	95,  // 52: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
-	85,  // 53: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
-	70,  // 54: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
-	85,  // 55: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
-	85,  // 56: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
-	88,  // 57: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
-	68,  // 58: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
-	73,  // 59: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
-	33,  // 60: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
-	96,  // 61: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	97,  // 62: reprise.v1.GetVersionRequest.retention:type_name -> reprise.v1.SetRetentionRequest
-	54,  // 63: reprise.v1.NodeUsage.StagesEntry.value:type_name -> reprise.v1.StageTimes
-	1,   // 64: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	3,   // 65: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
-	5,   // 66: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
-	7,   // 67: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	9,   // 68: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	11,  // 69: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	13,  // 70: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	15,  // 71: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	98,  // 72: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
-	17,  // 73: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	20,  // 74: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	24,  // 75: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	26,  // 76: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	28,  // 77: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	99,  // 78: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
-	100, // 79: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
-	31,  // 80: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	101, // 81: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	33,  // 82: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	35,  // 83: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	37,  // 84: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	39,  // 85: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	42,  // 86: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	44,  // 87: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	102, // 88: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	103, // 89: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	104, // 90: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	105, // 91: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	106, // 92: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	107, // 93: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	108, // 94: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	109, // 95: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	110, // 96: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	111, // 97: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	46,  // 98: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	112, // 99: reprise.v1.RepriseService.GetHorizon:input_type -> reprise.v1.GetHorizonRequest
-	113, // 100: reprise.v1.RepriseService.MoveHorizon:input_type -> reprise.v1.MoveHorizonRequest
-	97,  // 101: reprise.v1.RepriseService.SetRetention:input_type -> reprise.v1.SetRetentionRequest
-	48,  // 102: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	114, // 103: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	115, // 104: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	51,  // 105: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	58,  // 106: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	61,  // 107: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	63,  // 108: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	65,  // 109: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	68,  // 110: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	71,  // 111: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	96,  // 112: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	116, // 113: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	117, // 114: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	73,  // 115: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	75,  // 116: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 117: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 118: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
-	6,   // 119: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
-	8,   // 120: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	10,  // 121: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	12,  // 122: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	14,  // 123: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	16,  // 124: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	118, // 125: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
-	18,  // 126: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	22,  // 127: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	27,  // 128: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	27,  // 129: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	30,  // 130: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	119, // 131: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
-	120, // 132: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
-	32,  // 133: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	121, // 134: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	34,  // 135: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	36,  // 136: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	38,  // 137: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	41,  // 138: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	43,  // 139: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	45,  // 140: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	122, // 141: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	123, // 142: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	124, // 143: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	125, // 144: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	126, // 145: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	127, // 146: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	128, // 147: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	129, // 148: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	130, // 149: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	131, // 150: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	47,  // 151: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	132, // 152: reprise.v1.RepriseService.GetHorizon:output_type -> reprise.v1.GetHorizonResponse
-	133, // 153: reprise.v1.RepriseService.MoveHorizon:output_type -> reprise.v1.MoveHorizonResponse
-	134, // 154: reprise.v1.RepriseService.SetRetention:output_type -> reprise.v1.SetRetentionResponse
-	49,  // 155: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	135, // 156: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	136, // 157: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	52,  // 158: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	59,  // 159: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	62,  // 160: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	64,  // 161: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	66,  // 162: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	69,  // 163: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	72,  // 164: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	137, // 165: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	138, // 166: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	139, // 167: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	74,  // 168: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	76,  // 169: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	117, // [117:170] is the sub-list for method output_type
-	64,  // [64:117] is the sub-list for method input_type
-	64,  // [64:64] is the sub-list for extension type_name
-	64,  // [64:64] is the sub-list for extension extendee
-	0,   // [0:64] is the sub-list for field type_name
+	84,  // 0: reprise.v1.SubmitRequest.spec:type_name -> reprise.v1.JobSpec
+	85,  // 1: reprise.v1.SubmitResponse.job:type_name -> reprise.v1.Job
+	85,  // 2: reprise.v1.RetryArrayResponse.job:type_name -> reprise.v1.Job
+	85,  // 3: reprise.v1.ReleaseJobResponse.job:type_name -> reprise.v1.Job
+	85,  // 4: reprise.v1.GetJobResponse.job:type_name -> reprise.v1.Job
+	85,  // 5: reprise.v1.ListJobsResponse.jobs:type_name -> reprise.v1.Job
+	79,  // 6: reprise.v1.ListJobsResponse.settings:type_name -> reprise.v1.ListJobsResponse.SettingsEntry
+	80,  // 7: reprise.v1.ListJobsResponse.script_args:type_name -> reprise.v1.ListJobsResponse.ScriptArgsEntry
+	85,  // 8: reprise.v1.WatchJobsResponse.jobs:type_name -> reprise.v1.Job
+	85,  // 9: reprise.v1.CancelResponse.job:type_name -> reprise.v1.Job
+	85,  // 10: reprise.v1.ConfirmJobResponse.job:type_name -> reprise.v1.Job
+	85,  // 11: reprise.v1.FinishResponse.job:type_name -> reprise.v1.Job
+	85,  // 12: reprise.v1.ShareResponse.job:type_name -> reprise.v1.Job
+	86,  // 13: reprise.v1.ClientMessage.payload:type_name -> reprise.v1.Payload
+	21,  // 14: reprise.v1.SendRequest.messages:type_name -> reprise.v1.ClientMessage
+	0,   // 15: reprise.v1.SendRequest.partly:type_name -> reprise.v1.SendRequest.Partly
+	25,  // 16: reprise.v1.SendResponse.replies:type_name -> reprise.v1.Reply
+	23,  // 17: reprise.v1.SendResponse.unsaved:type_name -> reprise.v1.Unsaved
+	86,  // 18: reprise.v1.Reply.payload:type_name -> reprise.v1.Payload
+	27,  // 19: reprise.v1.RepliesRequest.received:type_name -> reprise.v1.ReceivedReply
+	81,  // 20: reprise.v1.ReadRepliesRequest.jobs:type_name -> reprise.v1.ReadRepliesRequest.Job
+	25,  // 21: reprise.v1.RepliesResponse.replies:type_name -> reprise.v1.Reply
+	87,  // 22: reprise.v1.Block.time:type_name -> google.protobuf.Timestamp
+	88,  // 23: reprise.v1.Block.records:type_name -> reprise.v1.Record
+	31,  // 24: reprise.v1.LogsResponse.blocks:type_name -> reprise.v1.Block
+	87,  // 25: reprise.v1.LogsResponse.through_time:type_name -> google.protobuf.Timestamp
+	89,  // 26: reprise.v1.ListDevicesResponse.devices:type_name -> reprise.v1.Device
+	82,  // 27: reprise.v1.ControlDeviceRequest.settings:type_name -> reprise.v1.ControlDeviceRequest.SettingsEntry
+	87,  // 28: reprise.v1.ListReservationsRequest.from:type_name -> google.protobuf.Timestamp
+	87,  // 29: reprise.v1.ListReservationsRequest.until:type_name -> google.protobuf.Timestamp
+	90,  // 30: reprise.v1.ListReservationsResponse.reservations:type_name -> reprise.v1.Reservation
+	91,  // 31: reprise.v1.ListFaultsResponse.faults:type_name -> reprise.v1.Fault
+	42,  // 32: reprise.v1.ReplayJobResponse.divergences:type_name -> reprise.v1.Divergence
+	92,  // 33: reprise.v1.ReplayJobResponse.basis:type_name -> reprise.v1.Basis
+	52,  // 34: reprise.v1.GetClusterResponse.lanes:type_name -> reprise.v1.LaneStatus
+	93,  // 35: reprise.v1.GetClusterResponse.nodes:type_name -> reprise.v1.NodeStatus
+	94,  // 36: reprise.v1.GetClusterResponse.names:type_name -> reprise.v1.NodeNames
+	95,  // 37: reprise.v1.GetClusterResponse.causes:type_name -> reprise.v1.ProblemGroup
+	96,  // 38: reprise.v1.GetClusterResponse.tolerance:type_name -> reprise.v1.Tolerance
+	58,  // 39: reprise.v1.LaneStatus.replicas:type_name -> reprise.v1.ReplicaStatus
+	59,  // 40: reprise.v1.LaneStatus.shards:type_name -> reprise.v1.ShardStatus
+	55,  // 41: reprise.v1.ListNodeUsageResponse.nodes:type_name -> reprise.v1.NodeUsage
+	87,  // 42: reprise.v1.NodeUsage.started_at:type_name -> google.protobuf.Timestamp
+	83,  // 43: reprise.v1.NodeUsage.stages:type_name -> reprise.v1.NodeUsage.StagesEntry
+	57,  // 44: reprise.v1.NodeUsage.machine:type_name -> reprise.v1.MachineUsage
+	87,  // 45: reprise.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
+	87,  // 46: reprise.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
+	62,  // 47: reprise.v1.CreateTokenResponse.info:type_name -> reprise.v1.TokenInfo
+	62,  // 48: reprise.v1.ListTokensResponse.tokens:type_name -> reprise.v1.TokenInfo
+	97,  // 49: reprise.v1.Quota.allowance:type_name -> google.protobuf.Duration
+	97,  // 50: reprise.v1.Quota.period:type_name -> google.protobuf.Duration
+	69,  // 51: reprise.v1.SetQuotaRequest.quota:type_name -> reprise.v1.Quota
+	69,  // 52: reprise.v1.Usage.quota:type_name -> reprise.v1.Quota
+	97,  // 53: reprise.v1.Usage.used:type_name -> google.protobuf.Duration
+	87,  // 54: reprise.v1.Usage.period_end:type_name -> google.protobuf.Timestamp
+	72,  // 55: reprise.v1.ListUsageResponse.usage:type_name -> reprise.v1.Usage
+	87,  // 56: reprise.v1.SetMaintenanceRequest.start:type_name -> google.protobuf.Timestamp
+	87,  // 57: reprise.v1.SetMaintenanceRequest.end:type_name -> google.protobuf.Timestamp
+	90,  // 58: reprise.v1.SetMaintenanceResponse.overlapped:type_name -> reprise.v1.Reservation
+	70,  // 59: reprise.v1.GetVersionRequest.quota:type_name -> reprise.v1.SetQuotaRequest
+	75,  // 60: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
+	35,  // 61: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
+	98,  // 62: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
+	99,  // 63: reprise.v1.GetVersionRequest.retention:type_name -> reprise.v1.SetRetentionRequest
+	56,  // 64: reprise.v1.NodeUsage.StagesEntry.value:type_name -> reprise.v1.StageTimes
+	1,   // 65: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	3,   // 66: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
+	5,   // 67: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
+	7,   // 68: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	9,   // 69: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	11,  // 70: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	13,  // 71: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	17,  // 72: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	15,  // 73: reprise.v1.RepriseService.ConfirmJob:input_type -> reprise.v1.ConfirmJobRequest
+	100, // 74: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	19,  // 75: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	22,  // 76: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	26,  // 77: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	28,  // 78: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	30,  // 79: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	101, // 80: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	102, // 81: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	33,  // 82: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	103, // 83: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	35,  // 84: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	37,  // 85: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	39,  // 86: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	41,  // 87: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	44,  // 88: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	46,  // 89: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	104, // 90: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	105, // 91: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	106, // 92: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	107, // 93: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	108, // 94: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	109, // 95: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	110, // 96: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	111, // 97: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	112, // 98: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	113, // 99: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	48,  // 100: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	114, // 101: reprise.v1.RepriseService.GetHorizon:input_type -> reprise.v1.GetHorizonRequest
+	115, // 102: reprise.v1.RepriseService.MoveHorizon:input_type -> reprise.v1.MoveHorizonRequest
+	99,  // 103: reprise.v1.RepriseService.SetRetention:input_type -> reprise.v1.SetRetentionRequest
+	50,  // 104: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	116, // 105: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	117, // 106: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	53,  // 107: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	60,  // 108: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	63,  // 109: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	65,  // 110: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	67,  // 111: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	70,  // 112: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	73,  // 113: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	98,  // 114: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	118, // 115: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	119, // 116: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	75,  // 117: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	77,  // 118: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 119: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 120: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
+	6,   // 121: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
+	8,   // 122: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	10,  // 123: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	12,  // 124: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	14,  // 125: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	18,  // 126: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	16,  // 127: reprise.v1.RepriseService.ConfirmJob:output_type -> reprise.v1.ConfirmJobResponse
+	120, // 128: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	20,  // 129: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	24,  // 130: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	29,  // 131: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	29,  // 132: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	32,  // 133: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	121, // 134: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	122, // 135: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	34,  // 136: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	123, // 137: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	36,  // 138: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	38,  // 139: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	40,  // 140: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	43,  // 141: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	45,  // 142: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	47,  // 143: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	124, // 144: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	125, // 145: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	126, // 146: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	127, // 147: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	128, // 148: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	129, // 149: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	130, // 150: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	131, // 151: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	132, // 152: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	133, // 153: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	49,  // 154: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	134, // 155: reprise.v1.RepriseService.GetHorizon:output_type -> reprise.v1.GetHorizonResponse
+	135, // 156: reprise.v1.RepriseService.MoveHorizon:output_type -> reprise.v1.MoveHorizonResponse
+	136, // 157: reprise.v1.RepriseService.SetRetention:output_type -> reprise.v1.SetRetentionResponse
+	51,  // 158: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	137, // 159: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	138, // 160: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	54,  // 161: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	61,  // 162: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	64,  // 163: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	66,  // 164: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	68,  // 165: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	71,  // 166: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	74,  // 167: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	139, // 168: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	140, // 169: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	141, // 170: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	76,  // 171: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	78,  // 172: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	119, // [119:173] is the sub-list for method output_type
+	65,  // [65:119] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -5907,7 +6022,7 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_script_proto_init()
 	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
-	file_reprise_v1_api_proto_msgTypes[74].OneofWrappers = []any{
+	file_reprise_v1_api_proto_msgTypes[76].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
@@ -5920,7 +6035,7 @@ func file_reprise_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   81,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -145,6 +145,10 @@ type NodeStatus struct {
 	Leased bool `protobuf:"varint,53,opt,name=leased,proto3" json:"leased,omitempty"`
 	// Of a journal node: its disk has finished no write for 5 s.
 	DiskStuck bool `protobuf:"varint,54,opt,name=disk_stuck,json=diskStuck,proto3" json:"disk_stuck,omitempty"`
+	// Of a journal node: the old archive, while the cluster is still copying the history that it was restored from.
+	CopyingFrom string `protobuf:"bytes,300,opt,name=copying_from,json=copyingFrom,proto3" json:"copying_from,omitempty"`
+	// Of a journal node: the mean time of its log's recent writes, each with its sync.
+	SyncMs uint32 `protobuf:"varint,301,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
 	// Of a journal node: the other replicas of its lanes from which it has had no report for 5 s.
 	Unheard []string `protobuf:"bytes,55,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// Of a journal node: the version of the topology on its disk, or 0.
@@ -422,6 +426,20 @@ func (x *NodeStatus) GetDiskStuck() bool {
 	return false
 }
 
+func (x *NodeStatus) GetCopyingFrom() string {
+	if x != nil {
+		return x.CopyingFrom
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSyncMs() uint32 {
+	if x != nil {
+		return x.SyncMs
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetUnheard() []string {
 	if x != nil {
 		return x.Unheard
@@ -649,8 +667,12 @@ type LocalReplica struct {
 	LacksHistory bool `protobuf:"varint,11,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	// It is the lane's only replica, and cannot read the archive that a successor would need.
 	Irreplaceable bool `protobuf:"varint,12,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lane waits for a node that is down, or for an operator to declare it lost.
+	AwaitsLost bool `protobuf:"varint,300,opt,name=awaits_lost,json=awaitsLost,proto3" json:"awaits_lost,omitempty"`
+	// How much of the lane's time it has yet to find in the archive.
+	ArchiveLagSeconds uint64 `protobuf:"varint,301,opt,name=archive_lag_seconds,json=archiveLagSeconds,proto3" json:"archive_lag_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LocalReplica) Reset() {
@@ -765,6 +787,20 @@ func (x *LocalReplica) GetIrreplaceable() bool {
 		return x.Irreplaceable
 	}
 	return false
+}
+
+func (x *LocalReplica) GetAwaitsLost() bool {
+	if x != nil {
+		return x.AwaitsLost
+	}
+	return false
+}
+
+func (x *LocalReplica) GetArchiveLagSeconds() uint64 {
+	if x != nil {
+		return x.ArchiveLagSeconds
+	}
+	return 0
 }
 
 // One change to a cluster's shape. Each is harmless to repeat.
@@ -2096,7 +2132,7 @@ var File_reprise_v1_cluster_proto protoreflect.FileDescriptor
 const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18reprise/v1/cluster.proto\x12\n" +
-	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\f\n" +
+	"reprise.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -2135,7 +2171,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\bhandover\x184 \x01(\tR\bhandover\x12\x16\n" +
 	"\x06leased\x185 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
-	"disk_stuck\x186 \x01(\bR\tdiskStuck\x12\x18\n" +
+	"disk_stuck\x186 \x01(\bR\tdiskStuck\x12\"\n" +
+	"\fcopying_from\x18\xac\x02 \x01(\tR\vcopyingFrom\x12\x18\n" +
+	"\async_ms\x18\xad\x02 \x01(\rR\x06syncMs\x12\x18\n" +
 	"\aunheard\x187 \x03(\tR\aunheard\x124\n" +
 	"\x16saved_topology_version\x188 \x01(\x04R\x14savedTopologyVersion\x12\x18\n" +
 	"\awitness\x189 \x01(\bR\awitness\x12\x1d\n" +
@@ -2168,7 +2206,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\aStandby\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
-	"\adrained\x18\x03 \x01(\bR\adrained\"\xfa\x02\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\"\xcd\x03\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2184,7 +2222,10 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"grid_epoch\x18\n" +
 	" \x01(\x04R\tgridEpoch\x12#\n" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
-	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\"\xcc\x06\n" +
+	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\x12 \n" +
+	"\vawaits_lost\x18\xac\x02 \x01(\bR\n" +
+	"awaitsLost\x12/\n" +
+	"\x13archive_lag_seconds\x18\xad\x02 \x01(\x04R\x11archiveLagSeconds\"\xcc\x06\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +

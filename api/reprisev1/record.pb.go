@@ -1472,7 +1472,9 @@ type JobEvent struct {
 	Result *Payload               `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	Fault  uint64                 `protobuf:"varint,5,opt,name=fault,proto3" json:"fault,omitempty"`
 	// In a job's own log: who submitted it, told it to finish, or cancelled it. Since semantics 4.
-	Author        *Author `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
+	Author *Author `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
+	// Set if that is what has changed. Since semantics 6.
+	Setback       Setback `protobuf:"varint,300,opt,name=setback,proto3,enum=reprise.v1.Setback" json:"setback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1549,13 @@ func (x *JobEvent) GetAuthor() *Author {
 		return x.Author
 	}
 	return nil
+}
+
+func (x *JobEvent) GetSetback() Setback {
+	if x != nil {
+		return x.Setback
+	}
+	return Setback_SETBACK_UNSPECIFIED
 }
 
 // Someone sent the grid a control input. Its effects, or its rejection, follow. Since semantics 4.
@@ -2216,7 +2225,7 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_SPAWNED\x10\x01\x12\x0f\n" +
-	"\vKIND_EXITED\x10\x02\"\xe3\x01\n" +
+	"\vKIND_EXITED\x10\x02\"\x93\x02\n" +
 	"\bJobEvent\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.reprise.v1.JobStateR\x05state\x12*\n" +
@@ -2224,7 +2233,8 @@ const file_reprise_v1_record_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12\x14\n" +
 	"\x05fault\x18\x05 \x01(\x04R\x05fault\x12*\n" +
 	"\x06author\x18\n" +
-	" \x01(\v2\x12.reprise.v1.AuthorR\x06author\"\xaa\x01\n" +
+	" \x01(\v2\x12.reprise.v1.AuthorR\x06author\x12.\n" +
+	"\asetback\x18\xac\x02 \x01(\x0e2\x13.reprise.v1.SetbackR\asetback\"\xaa\x01\n" +
 	"\x03Act\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12*\n" +
@@ -2315,8 +2325,9 @@ var file_reprise_v1_record_proto_goTypes = []any{
 	(Domain)(0),                // 26: reprise.v1.Domain
 	(JobState)(0),              // 27: reprise.v1.JobState
 	(*Author)(nil),             // 28: reprise.v1.Author
-	(*Affected)(nil),           // 29: reprise.v1.Affected
-	(*Needs)(nil),              // 30: reprise.v1.Needs
+	(Setback)(0),               // 29: reprise.v1.Setback
+	(*Affected)(nil),           // 30: reprise.v1.Affected
+	(*Needs)(nil),              // 31: reprise.v1.Needs
 }
 var file_reprise_v1_record_proto_depIdxs = []int32{
 	5,  // 0: reprise.v1.Record.delivery:type_name -> reprise.v1.Delivery
@@ -2353,19 +2364,20 @@ var file_reprise_v1_record_proto_depIdxs = []int32{
 	22, // 31: reprise.v1.JobEvent.reason:type_name -> reprise.v1.Reason
 	23, // 32: reprise.v1.JobEvent.result:type_name -> reprise.v1.Payload
 	28, // 33: reprise.v1.JobEvent.author:type_name -> reprise.v1.Author
-	28, // 34: reprise.v1.Act.author:type_name -> reprise.v1.Author
-	15, // 35: reprise.v1.Act.placement:type_name -> reprise.v1.Placement
-	29, // 36: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
-	23, // 37: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
-	23, // 38: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
-	23, // 39: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
-	26, // 40: reprise.v1.QueueEvent.Want.domain:type_name -> reprise.v1.Domain
-	30, // 41: reprise.v1.QueueEvent.Want.needs:type_name -> reprise.v1.Needs
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	29, // 34: reprise.v1.JobEvent.setback:type_name -> reprise.v1.Setback
+	28, // 35: reprise.v1.Act.author:type_name -> reprise.v1.Author
+	15, // 36: reprise.v1.Act.placement:type_name -> reprise.v1.Placement
+	30, // 37: reprise.v1.ScopeChange.affected:type_name -> reprise.v1.Affected
+	23, // 38: reprise.v1.DeviceSettings.value:type_name -> reprise.v1.Payload
+	23, // 39: reprise.v1.Borrowed.request:type_name -> reprise.v1.Payload
+	23, // 40: reprise.v1.Borrowed.settings:type_name -> reprise.v1.Payload
+	26, // 41: reprise.v1.QueueEvent.Want.domain:type_name -> reprise.v1.Domain
+	31, // 42: reprise.v1.QueueEvent.Want.needs:type_name -> reprise.v1.Needs
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_record_proto_init() }

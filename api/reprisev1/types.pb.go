@@ -196,6 +196,70 @@ func (JobState) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
+// What device time a job gets that a recovery or restore has set back. A window is sure if it cannot have been open in the lost history.
+type Setback int32
+
+const (
+	Setback_SETBACK_UNSPECIFIED Setback = 0
+	// It has no sure window. It goes on, but is suspended or terminated if it asks for a device.
+	Setback_SETBACK_UNBOOKED Setback = 1
+	// It goes on in its sure windows, but is suspended or terminated if it asks for another.
+	Setback_SETBACK_BOOKED Setback = 2
+	// It may have used a device. It runs nothing, and its windows are held for ConfirmJob until they start.
+	Setback_SETBACK_SUSPENDED Setback = 3
+	// It goes on in its sure windows. Any other is held for ConfirmJob with allow_repeats until it starts.
+	Setback_SETBACK_RESTRICTED Setback = 4
+	// It is as free as any job: it has slept through the lost history, or its owner allows repeats.
+	Setback_SETBACK_CLEARED Setback = 5
+)
+
+// Enum value maps for Setback.
+var (
+	Setback_name = map[int32]string{
+		0: "SETBACK_UNSPECIFIED",
+		1: "SETBACK_UNBOOKED",
+		2: "SETBACK_BOOKED",
+		3: "SETBACK_SUSPENDED",
+		4: "SETBACK_RESTRICTED",
+		5: "SETBACK_CLEARED",
+	}
+	Setback_value = map[string]int32{
+		"SETBACK_UNSPECIFIED": 0,
+		"SETBACK_UNBOOKED":    1,
+		"SETBACK_BOOKED":      2,
+		"SETBACK_SUSPENDED":   3,
+		"SETBACK_RESTRICTED":  4,
+		"SETBACK_CLEARED":     5,
+	}
+)
+
+func (x Setback) Enum() *Setback {
+	p := new(Setback)
+	*p = x
+	return p
+}
+
+func (x Setback) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Setback) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_types_proto_enumTypes[3].Descriptor()
+}
+
+func (Setback) Type() protoreflect.EnumType {
+	return &file_reprise_v1_types_proto_enumTypes[3]
+}
+
+func (x Setback) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Setback.Descriptor instead.
+func (Setback) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
 // Stable codes. They are hashed; their wording is not.
 type Reason int32
 
@@ -317,11 +381,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_types_proto_enumTypes[3].Descriptor()
+	return file_reprise_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_reprise_v1_types_proto_enumTypes[3]
+	return &file_reprise_v1_types_proto_enumTypes[4]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -330,7 +394,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 type Action int32
@@ -369,11 +433,11 @@ func (x Action) String() string {
 }
 
 func (Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_types_proto_enumTypes[4].Descriptor()
+	return file_reprise_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (Action) Type() protoreflect.EnumType {
-	return &file_reprise_v1_types_proto_enumTypes[4]
+	return &file_reprise_v1_types_proto_enumTypes[5]
 }
 
 func (x Action) Number() protoreflect.EnumNumber {
@@ -382,7 +446,7 @@ func (x Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Action.Descriptor instead.
 func (Action) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 // A value that enters or leaves a program.
@@ -1179,7 +1243,7 @@ type Job struct {
 	CancelledBy *Author `protobuf:"bytes,72,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	// The word to show in place of "running", if that would mislead; waiting_for then says why. Set by GetJob, ListJobs and Submit.
 	// It is "starting" if a part has not begun, since its lane is down, and "interrupted" if a Python script has died.
-	// It is "waiting" while the job waits for others, and "scheduled" for a schedule.
+	// It is "waiting" while the job waits for others, or for ConfirmJob as setback says, and "scheduled" for a schedule.
 	ShownState string `protobuf:"bytes,80,opt,name=shown_state,json=shownState,proto3" json:"shown_state,omitempty"`
 	// A Python script's log was too slow to read. So one that shows as running may be interrupted, and it may have more warnings and unused outcomes.
 	Unconfirmed bool `protobuf:"varint,105,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
@@ -1216,8 +1280,10 @@ type Job struct {
 	Members *Tally `protobuf:"bytes,145,opt,name=members,proto3" json:"members,omitempty"`
 	// For a member, the revision of its array or schedule whose changes it has. Since semantics 5.
 	ParentRevision uint64 `protobuf:"varint,146,opt,name=parent_revision,json=parentRevision,proto3" json:"parent_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if a recovery or restore has given up history in which it may have run. Since semantics 6.
+	Setback       Setback `protobuf:"varint,300,opt,name=setback,proto3,enum=reprise.v1.Setback" json:"setback,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1549,6 +1615,13 @@ func (x *Job) GetParentRevision() uint64 {
 		return x.ParentRevision
 	}
 	return 0
+}
+
+func (x *Job) GetSetback() Setback {
+	if x != nil {
+		return x.Setback
+	}
+	return Setback_SETBACK_UNSPECIFIED
 }
 
 type DeviceUse struct {
@@ -2166,7 +2239,7 @@ type Reservation struct {
 	End    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	// It was placed in time that a fault had freed.
 	Borrowed bool `protobuf:"varint,7,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
-	// For a job's window: "granted", "waiting" (to be granted when the device returns) or "revoked" (and perhaps kept for its holder).
+	// For a job's window: "granted", "waiting" (to be granted when the device returns), "held" (until its job is confirmed) or "revoked" (and perhaps kept for its holder).
 	// For a span that no job holds: "maintenance", "down" (a stated outage) or "freed" (open to all but jobs with no_freed_time).
 	State         string `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2577,7 +2650,7 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12\x14\n" +
-	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\x89\f\n" +
+	"\x05helps\x18\x05 \x01(\x04R\x05helps\"\xb9\f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12'\n" +
@@ -2629,7 +2702,8 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\bfiles_of\x18\x90\x01 \x01(\x04R\afilesOf\x12\x19\n" +
 	"\aexpired\x18\x96\x01 \x01(\bR\aexpired\x12,\n" +
 	"\amembers\x18\x91\x01 \x01(\v2\x11.reprise.v1.TallyR\amembers\x12(\n" +
-	"\x0fparent_revision\x18\x92\x01 \x01(\x04R\x0eparentRevision\"D\n" +
+	"\x0fparent_revision\x18\x92\x01 \x01(\x04R\x0eparentRevision\x12.\n" +
+	"\asetback\x18\xac\x02 \x01(\x0e2\x13.reprise.v1.SetbackR\asetback\"D\n" +
 	"\tDeviceUse\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1f\n" +
 	"\vsettings_id\x18\x02 \x01(\x06R\n" +
@@ -2735,7 +2809,14 @@ const file_reprise_v1_types_proto_rawDesc = "" +
 	"\x10JOB_STATE_FAILED\x10\x06\x12\x17\n" +
 	"\x13JOB_STATE_CANCELLED\x10\a\x12\x18\n" +
 	"\x14JOB_STATE_TERMINATED\x10\b\x12\x15\n" +
-	"\x11JOB_STATE_REFUSED\x10\t*\x9f\x06\n" +
+	"\x11JOB_STATE_REFUSED\x10\t*\x90\x01\n" +
+	"\aSetback\x12\x17\n" +
+	"\x13SETBACK_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10SETBACK_UNBOOKED\x10\x01\x12\x12\n" +
+	"\x0eSETBACK_BOOKED\x10\x02\x12\x15\n" +
+	"\x11SETBACK_SUSPENDED\x10\x03\x12\x16\n" +
+	"\x12SETBACK_RESTRICTED\x10\x04\x12\x13\n" +
+	"\x0fSETBACK_CLEARED\x10\x05*\x9f\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_JOB_ENDED\x10\x01\x12\x1e\n" +
@@ -2788,79 +2869,81 @@ func file_reprise_v1_types_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_types_proto_rawDescData
 }
 
-var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_reprise_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_reprise_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_reprise_v1_types_proto_goTypes = []any{
 	(Domain)(0),                   // 0: reprise.v1.Domain
 	(OnFault)(0),                  // 1: reprise.v1.OnFault
 	(JobState)(0),                 // 2: reprise.v1.JobState
-	(Reason)(0),                   // 3: reprise.v1.Reason
-	(Action)(0),                   // 4: reprise.v1.Action
-	(*Payload)(nil),               // 5: reprise.v1.Payload
-	(*JobSpec)(nil),               // 6: reprise.v1.JobSpec
-	(*Array)(nil),                 // 7: reprise.v1.Array
-	(*Timetable)(nil),             // 8: reprise.v1.Timetable
-	(*Tally)(nil),                 // 9: reprise.v1.Tally
-	(*Miss)(nil),                  // 10: reprise.v1.Miss
-	(*Hosting)(nil),               // 11: reprise.v1.Hosting
-	(*Job)(nil),                   // 12: reprise.v1.Job
-	(*DeviceUse)(nil),             // 13: reprise.v1.DeviceUse
-	(*QueuePlace)(nil),            // 14: reprise.v1.QueuePlace
-	(*QueueAhead)(nil),            // 15: reprise.v1.QueueAhead
-	(*Needs)(nil),                 // 16: reprise.v1.Needs
-	(*ShareUse)(nil),              // 17: reprise.v1.ShareUse
-	(*Author)(nil),                // 18: reprise.v1.Author
-	(*Mismatch)(nil),              // 19: reprise.v1.Mismatch
-	(*Device)(nil),                // 20: reprise.v1.Device
-	(*Reservation)(nil),           // 21: reprise.v1.Reservation
-	(*Fault)(nil),                 // 22: reprise.v1.Fault
-	(*Affected)(nil),              // 23: reprise.v1.Affected
-	nil,                           // 24: reprise.v1.JobSpec.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(Setback)(0),                  // 3: reprise.v1.Setback
+	(Reason)(0),                   // 4: reprise.v1.Reason
+	(Action)(0),                   // 5: reprise.v1.Action
+	(*Payload)(nil),               // 6: reprise.v1.Payload
+	(*JobSpec)(nil),               // 7: reprise.v1.JobSpec
+	(*Array)(nil),                 // 8: reprise.v1.Array
+	(*Timetable)(nil),             // 9: reprise.v1.Timetable
+	(*Tally)(nil),                 // 10: reprise.v1.Tally
+	(*Miss)(nil),                  // 11: reprise.v1.Miss
+	(*Hosting)(nil),               // 12: reprise.v1.Hosting
+	(*Job)(nil),                   // 13: reprise.v1.Job
+	(*DeviceUse)(nil),             // 14: reprise.v1.DeviceUse
+	(*QueuePlace)(nil),            // 15: reprise.v1.QueuePlace
+	(*QueueAhead)(nil),            // 16: reprise.v1.QueueAhead
+	(*Needs)(nil),                 // 17: reprise.v1.Needs
+	(*ShareUse)(nil),              // 18: reprise.v1.ShareUse
+	(*Author)(nil),                // 19: reprise.v1.Author
+	(*Mismatch)(nil),              // 20: reprise.v1.Mismatch
+	(*Device)(nil),                // 21: reprise.v1.Device
+	(*Reservation)(nil),           // 22: reprise.v1.Reservation
+	(*Fault)(nil),                 // 23: reprise.v1.Fault
+	(*Affected)(nil),              // 24: reprise.v1.Affected
+	nil,                           // 25: reprise.v1.JobSpec.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
 }
 var file_reprise_v1_types_proto_depIdxs = []int32{
 	1,  // 0: reprise.v1.JobSpec.on_fault:type_name -> reprise.v1.OnFault
-	11, // 1: reprise.v1.JobSpec.hosting:type_name -> reprise.v1.Hosting
-	24, // 2: reprise.v1.JobSpec.tags:type_name -> reprise.v1.JobSpec.TagsEntry
-	7,  // 3: reprise.v1.JobSpec.array:type_name -> reprise.v1.Array
-	8,  // 4: reprise.v1.JobSpec.schedule:type_name -> reprise.v1.Timetable
-	25, // 5: reprise.v1.Tally.next:type_name -> google.protobuf.Timestamp
-	10, // 6: reprise.v1.Tally.misses:type_name -> reprise.v1.Miss
-	25, // 7: reprise.v1.Miss.first:type_name -> google.protobuf.Timestamp
-	25, // 8: reprise.v1.Miss.last:type_name -> google.protobuf.Timestamp
-	6,  // 9: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
+	12, // 1: reprise.v1.JobSpec.hosting:type_name -> reprise.v1.Hosting
+	25, // 2: reprise.v1.JobSpec.tags:type_name -> reprise.v1.JobSpec.TagsEntry
+	8,  // 3: reprise.v1.JobSpec.array:type_name -> reprise.v1.Array
+	9,  // 4: reprise.v1.JobSpec.schedule:type_name -> reprise.v1.Timetable
+	26, // 5: reprise.v1.Tally.next:type_name -> google.protobuf.Timestamp
+	11, // 6: reprise.v1.Tally.misses:type_name -> reprise.v1.Miss
+	26, // 7: reprise.v1.Miss.first:type_name -> google.protobuf.Timestamp
+	26, // 8: reprise.v1.Miss.last:type_name -> google.protobuf.Timestamp
+	7,  // 9: reprise.v1.Job.spec:type_name -> reprise.v1.JobSpec
 	2,  // 10: reprise.v1.Job.state:type_name -> reprise.v1.JobState
-	5,  // 11: reprise.v1.Job.result:type_name -> reprise.v1.Payload
-	3,  // 12: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
-	25, // 13: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	25, // 14: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
-	19, // 15: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
-	18, // 16: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
-	18, // 17: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
-	14, // 18: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
-	13, // 19: reprise.v1.Job.devices:type_name -> reprise.v1.DeviceUse
-	9,  // 20: reprise.v1.Job.members:type_name -> reprise.v1.Tally
-	25, // 21: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
-	25, // 22: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
-	15, // 23: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
-	26, // 24: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
-	0,  // 25: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
-	25, // 26: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
-	25, // 27: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
-	25, // 28: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
-	25, // 29: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
-	25, // 30: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
-	3,  // 31: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
-	23, // 32: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
-	25, // 33: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
-	25, // 34: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
-	4,  // 35: reprise.v1.Affected.action:type_name -> reprise.v1.Action
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 11: reprise.v1.Job.result:type_name -> reprise.v1.Payload
+	4,  // 12: reprise.v1.Job.reason:type_name -> reprise.v1.Reason
+	26, // 13: reprise.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	26, // 14: reprise.v1.Job.ended_at:type_name -> google.protobuf.Timestamp
+	20, // 15: reprise.v1.Job.mismatch:type_name -> reprise.v1.Mismatch
+	19, // 16: reprise.v1.Job.submitted_by:type_name -> reprise.v1.Author
+	19, // 17: reprise.v1.Job.cancelled_by:type_name -> reprise.v1.Author
+	15, // 18: reprise.v1.Job.queue:type_name -> reprise.v1.QueuePlace
+	14, // 19: reprise.v1.Job.devices:type_name -> reprise.v1.DeviceUse
+	10, // 20: reprise.v1.Job.members:type_name -> reprise.v1.Tally
+	3,  // 21: reprise.v1.Job.setback:type_name -> reprise.v1.Setback
+	26, // 22: reprise.v1.QueuePlace.likely_start:type_name -> google.protobuf.Timestamp
+	26, // 23: reprise.v1.QueuePlace.since:type_name -> google.protobuf.Timestamp
+	16, // 24: reprise.v1.QueuePlace.ahead:type_name -> reprise.v1.QueueAhead
+	27, // 25: reprise.v1.ShareUse.recent_use:type_name -> google.protobuf.Duration
+	0,  // 26: reprise.v1.Device.domain:type_name -> reprise.v1.Domain
+	26, // 27: reprise.v1.Device.booked_until:type_name -> google.protobuf.Timestamp
+	26, // 28: reprise.v1.Device.down_until:type_name -> google.protobuf.Timestamp
+	26, // 29: reprise.v1.Reservation.start:type_name -> google.protobuf.Timestamp
+	26, // 30: reprise.v1.Reservation.end:type_name -> google.protobuf.Timestamp
+	26, // 31: reprise.v1.Fault.at:type_name -> google.protobuf.Timestamp
+	4,  // 32: reprise.v1.Fault.reason:type_name -> reprise.v1.Reason
+	24, // 33: reprise.v1.Fault.affected:type_name -> reprise.v1.Affected
+	26, // 34: reprise.v1.Fault.expected_end:type_name -> google.protobuf.Timestamp
+	26, // 35: reprise.v1.Fault.ended_at:type_name -> google.protobuf.Timestamp
+	5,  // 36: reprise.v1.Affected.action:type_name -> reprise.v1.Action
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_types_proto_init() }
@@ -2877,7 +2960,7 @@ func file_reprise_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_types_proto_rawDesc), len(file_reprise_v1_types_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -25,6 +25,7 @@ const (
 type SearchJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A job's id, or part of its name, owner or group, in any case. With any of =, <, > and ~, it is a condition as in ListJobs.
+	// NAME=VALUE is a tag, unless NAME is a field.
 	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// Empty means all.
 	States []JobState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=reprise.v1.JobState" json:"states,omitempty"`

@@ -85,9 +85,6 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, memb
 		if !comes {
 			return err
 		}
-		if turn.Claim != nil {
-			turn.Claim.OutwaitsWindows = o.MayNotStop && !candidate.Insists
-		}
 		if err = p.hold(ctx, turn); !candidate.GoesOnAfter(turn, err) {
 			return err
 		} else if ctx.Err() != nil {
@@ -117,7 +114,7 @@ func (p *agentProcess) hold(ctx context.Context, turn *agent.Turn) error {
 	if closer, ok := driver.(interface{ Close() }); ok {
 		defer closer.Close()
 	}
-	mesh, err := p.startAgent(p.credentials, p.members, driver, agent.Start{Turn: *turn, Trace: p.trace, StopsWithin: p.StopsWithin})
+	mesh, err := p.startAgent(p.credentials, p.members, driver, agent.Start{Turn: *turn, Trace: p.trace, StopsWithin: p.StopsWithin, MayNotStop: p.MayNotStop})
 	if err != nil {
 		return err
 	}

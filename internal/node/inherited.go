@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/gateway"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )

@@ -116,7 +116,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	defer told.Close()
 	credentials.Refuse(told.refuses)
 	api := gateway.Start(gateway.Config{
-		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(),
+		Node: mesh, Topology: journal.Topology(), Bootstrap: bootstrap, SigningKey: o.keys.signingKey, History: history.Source(), Disk: fs,
 		Problems: health.problems, Stuck: o.founding.Stuck(journal), Removed: told.removed, Revoked: told.revoked, Log: o.Log,
 		Memory: memory, LargestPart: budget.LargestPart(memory), ReplayRoom: replayRoom(memory), Workers: o.Cluster.Workers, Journals: o.seeds(),
 	})

@@ -12,9 +12,9 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/files"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
@@ -46,6 +46,7 @@ type journalHealth struct {
 	acceptLoss bool
 	filling    diskForecast
 	pulse      diskPulse
+	syncs      syncTimes
 	// founding says if the node waits for a history.
 	founding func() []string
 	strays   func() []string
@@ -69,6 +70,7 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 			// The store is asked after the replica, and so has heard of every checkpoint that the replica had applied.
 			replica.MissingPacks = h.missingPacks(ctx, id)
 			replica.LacksHistory, replica.Irreplaceable = h.history.LacksHistory(id), h.history.Irreplaceable(id)
+			replica.AwaitsLost, replica.ArchiveLagSeconds = h.journal.AwaitsLost(id) != "", uint64(h.history.ArchiveLag(id).Seconds())
 			replica.ArchivedEpoch, status.Replicas[i] = uint64(h.history.Archived(id)), replica
 		})
 	}
@@ -81,18 +83,20 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 			monitor.NotReady(status, fmt.Sprintf("lane %d has not started", id))
 		case status.Replicas[at].Waiting != "":
 			monitor.NotReady(status, fmt.Sprintf("lane %d: %s", id, status.Replicas[at].Waiting))
+		case status.Replicas[at].AwaitsLost:
+			monitor.NotReady(status, fmt.Sprintf("lane %d: %s", id, h.journal.AwaitsLost(model.LaneID(id))))
 		case status.Replicas[at].Leader == "":
 			monitor.NotReady(status, fmt.Sprintf("lane %d has no leader that it can hear", id))
 		}
 	}
 	stuck := h.pulse.stuckFor()
-	status.DiskStuck = stuck >= stall.Limit
+	status.DiskStuck, status.SyncMs = stuck >= stall.Limit, uint32(h.syncs.mean().Milliseconds())
 	if status.DiskFreeBytes = freeBytes(h.fs); !h.journal.Log().Writable() {
 		monitor.NotReady(status, fmt.Sprintf("its disk is full or failing, with %d MiB free; free some space, or replace the disk", status.DiskFreeBytes>>20))
 	} else if status.DiskStuck {
 		monitor.NotReady(status, fmt.Sprintf("its disk has finished no write for %v; check the disk, or replace the node", stuck.Truncate(time.Second)))
 	}
-	status.DiskLastsSeconds = h.filling.seconds.Load()
+	status.DiskLastsSeconds, status.CopyingFrom = h.filling.seconds.Load(), h.history.CopyingFrom()
 	if h.acceptLoss {
 		status.Problems = append(status.Problems, status.Node+": it runs with --accept-loss; restart it without that once its lanes have leaders")
 	}

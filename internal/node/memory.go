@@ -23,14 +23,17 @@ const (
 	// pointers take long to mark, and buffers and caches of bytes earn no headroom.
 	headroomPerLive, headroomPerScanned = 2, 4
 	// A node with memory to spare has room for what it allocates in collectEvery, up to mostTurnover and one part in turnoverOf of its limit.
-	// A node that collects in its turn uses as little as half of that.
-	collectEvery = 8 * time.Second
-	mostTurnover = 2 << 30
-	turnoverOf   = 8
+	// A node that collects in its turn uses as little as half of that. A worker's marking is long, and a burst fills all copies' heaps
+	// at once, so it needs the room to wait for its turn.
+	collectEvery, workerCollectsEvery = 4 * time.Second, 8 * time.Second
+	mostTurnover                      = 2 << 30
+	turnoverOf                        = 8
+	// A node's rate earns that room once it has lasted steadyFor. Catching up is faster than any load, and over sooner.
+	steadyFor = 4 * time.Second
 	// A journal node has that room only while it logs so many bytes a second. It allocates more for a reader, who must not double its memory.
 	busyLog = 2 << 20
 	// A heap that is still small may be about to grow, so it gets less.
-	mostPercent = 500
+	mostPercent = 1000
 	// A goal that has been too high for lowerAfter comes down. That spans several checkpoints.
 	lowerAfter = 2 * time.Minute
 	// leastExtension is the smallest heap for which memory is made ready in advance.
@@ -71,27 +74,54 @@ type pacer struct {
 	// node is 0 in a process that takes no turns.
 	node model.NodeID
 	last heapState
-	// turnover is what would be allocated in collectEvery, at the rate of the last cycle.
-	turnover, goal uint64
+	// recent has the cycles that ended within steadyFor, and at least two. The process's start counts as an idle one.
+	recent []cycle
+	goal   uint64
 	// neededAt is when the goal was last not too high.
 	neededAt time.Duration
 }
 
+// cycle is the time between two collections.
+type cycle struct {
+	ended          time.Duration
+	bytesPerSecond float64
+}
+
+// turnover notes the cycle that has ended, and returns the room that the slowest of the recent ones earns.
+func (p *pacer) turnover(h heapState) uint64 {
+	seconds, every, lasting := max(h.at-p.last.at, time.Millisecond).Seconds(), collectEvery, steadyFor
+	rate := float64(h.allocated-p.last.allocated) / seconds
+	switch role := p.node.Role(); {
+	case p.node == 0: // A replay does nothing but catch up.
+		lasting = 0
+	case role == model.Worker:
+		every = workerCollectsEvery
+	case role == model.Journal && float64(h.logged-p.last.logged) < busyLog*seconds:
+		rate = 0
+	}
+	if p.recent == nil {
+		p.recent = []cycle{{}}
+	}
+	for len(p.recent) > 1 && p.recent[0].ended <= h.at-lasting {
+		p.recent = p.recent[1:]
+	}
+	p.recent = append(p.recent, cycle{h.at, rate})
+	for _, c := range p.recent {
+		rate = min(rate, c.bytesPerSecond)
+	}
+	return uint64(rate * every.Seconds())
+}
+
 // next returns the GOGC for the coming cycle, and whether to make the goal's memory ready for it.
 func (p *pacer) next(h heapState) (percent int, extend bool) {
-	live, cycle := h.live, h.at-p.last.at
-	turnover := uint64(float64(h.allocated-p.last.allocated) * float64(collectEvery) / float64(max(cycle, time.Millisecond)))
-	if p.node != 0 && p.node.Role() == model.Journal && float64(h.logged-p.last.logged) < busyLog*cycle.Seconds() {
-		turnover = 0
-	}
-	steady := min(turnover, p.turnover) // one burst earns nothing
-	p.last, p.turnover = h, turnover
+	live, took, steady := h.live, h.at-p.last.at, p.turnover(h)
+	p.last = h
 	most := live * mostPercent / 100
 	wanted := min(most, max(leastHeadroom, min(headroomPerLive*live, headroomPerScanned*h.scanned), min(steady, mostTurnover, h.limit/turnoverOf)))
 	if p.goal <= live+2*wanted {
 		p.neededAt = h.at
 	}
-	if p.goal < live+wanted/2 || h.at >= p.neededAt+lowerAfter {
+	if p.goal < live+wanted*3/4 || h.at >= p.neededAt+lowerAfter {
 		p.goal = live + wanted
 	}
 	p.goal = min(p.goal, live+most)
@@ -100,7 +130,7 @@ func (p *pacer) next(h heapState) (percent int, extend bool) {
 		// a heap that has spread to the limit must take from the system on top of that.
 		p.goal = min(p.goal, max(h.limit/2, live+max(h.limit/16, headroomPerLive*h.scanned)))
 	}
-	extend = p.goal >= leastExtension && cycle < 2*collectEvery && (h.limit == 0 || p.goal <= h.limit/readyOf)
+	extend = p.goal >= leastExtension && took < 4*collectEvery && (h.limit == 0 || p.goal <= h.limit/readyOf)
 	// Setting it stops the world, so small changes are rounded away.
 	const step = 10
 	headroom := max(p.goal-min(p.goal, h.live), wanted/4)

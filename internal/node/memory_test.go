@@ -38,11 +38,11 @@ func TestTheGoalStaysThroughCheckpointsAndComesDownWithTheLoad(t *testing.T) {
 	if run(200*mib, 2000*mib); p.goal != 400*mib {
 		t.Errorf("one burst raised the goal to %d MiB", p.goal/mib)
 	}
-	if ready := run(200*mib, 100*mib); p.goal != 1000*mib || !ready {
+	if ready := run(200*mib, 200*mib); p.goal != 1000*mib || !ready {
 		t.Fatalf("under load the goal is %d MiB, and ready: %v", p.goal/mib, ready)
 	}
 	for i := range uint64(100) {
-		if run((200+i%15/8*150)*mib, 100*mib); p.goal != 1000*mib {
+		if run((200+i%15/8*150)*mib, 200*mib); p.goal != 1000*mib {
 			t.Fatalf("a checkpoint moved the goal to %d MiB", p.goal/mib)
 		}
 	}
@@ -61,7 +61,7 @@ func TestANodeNearItsLimitTakesNothingInAdvance(t *testing.T) {
 }
 
 func TestTurnoverEarnsRoomOnlyWithinTheLimitAndInProportion(t *testing.T) {
-	for _, heap := range []struct{ live, limit, goal uint64 }{{100, 16 << 10, 600}, {10, 16 << 10, 60}, {100, 3200, 500}, {100, 1 << 10, 292}} {
+	for _, heap := range []struct{ live, limit, goal uint64 }{{100, 16 << 10, 1100}, {10, 16 << 10, 110}, {100, 3200, 500}, {100, 1 << 10, 292}} {
 		var p pacer
 		h := heapState{live: heap.live * mib, scanned: 5 * mib, limit: heap.limit * mib}
 		for range 3 {
@@ -74,10 +74,45 @@ func TestTurnoverEarnsRoomOnlyWithinTheLimitAndInProportion(t *testing.T) {
 	}
 }
 
-func TestReadersEarnAJournalNodeNoRoom(t *testing.T) {
-	for logged, want := range map[uint64]uint64{mib: 400, 20 * mib: 1200} {
-		p, h := pacer{node: model.NodeOf(model.Journal, 1)}, heapState{live: 200 * mib, scanned: 50 * mib, limit: 16 << 30}
+func TestCatchingUpEarnsNoRoom(t *testing.T) {
+	for name, calmSeconds := range map[string]int{"a node that has just started": 0, "one that was slow": 10} {
+		p, h := pacer{node: model.NodeOf(model.Journal, 1)}, heapState{live: 130 * mib, scanned: 30 * mib, limit: 16 << 30}
+		run := func(cycles int, each time.Duration, garbage uint64) {
+			for range cycles {
+				h.at, h.allocated, h.logged = h.at+each, h.allocated+garbage, h.logged+garbage/2
+				p.next(h)
+			}
+		}
+		run(calmSeconds, time.Second, 40*mib)
+		if run(15, 200*time.Millisecond, 200*mib); p.goal != 130*mib+leastHeadroom {
+			t.Errorf("%s has a goal of %d MiB", name, p.goal/mib)
+		}
+	}
+}
+
+// The figures are corvane's. A worker begins with little room, and an outage then allocates for three seconds in one.
+func TestALoadedWorkerOutlastsABurstUntilItsTurn(t *testing.T) {
+	const live, perSecond = 275 * mib, 85 * mib
+	for goal := uint64(live); goal < 4*live; goal += 25 * mib {
+		p, h := pacer{node: model.NodeOf(model.Worker, 1), goal: goal}, heapState{live: live, scanned: 82 * mib, limit: 16 << 30}
 		for range 3 {
+			h.at, h.allocated = h.at+3*time.Second, h.allocated+3*perSecond
+			p.next(h)
+		}
+		var garbage uint64
+		for age := turnPeriod; !p.due(live+garbage, h.at+age-turnPeriod) && garbage < 4*live; age += turnPeriod {
+			garbage = uint64(perSecond * age.Seconds())
+		}
+		if spare := int64(p.goal-live) - int64(garbage); spare < 3*perSecond/2 {
+			t.Errorf("from a goal of %d MiB, %d are spare at the turn in which it collects", goal/mib, spare/mib)
+		}
+	}
+}
+
+func TestReadersEarnAJournalNodeNoRoom(t *testing.T) {
+	for logged, want := range map[uint64]uint64{mib: 400, 20 * mib: 2200} {
+		p, h := pacer{node: model.NodeOf(model.Journal, 1)}, heapState{live: 200 * mib, scanned: 50 * mib, limit: 16 << 30}
+		for range steadyFor / time.Second {
 			h.at, h.allocated, h.logged = h.at+time.Second, h.allocated+2000*mib, h.logged+logged
 			p.next(h)
 		}

@@ -57,11 +57,10 @@ type Options struct {
 	Metrics string
 	// Driver, if set, makes an agent's devices, in place of the simulated ones in the configuration.
 	Driver func(provider string) (agent.Driver, error)
-	// Standby has an agent leave its devices to any other process that has them. StopsWithin is as in an agent.Start.
+	// Standby has an agent leave its devices to any other process that has them. StopsWithin and MayNotStop are as in an agent.Start.
 	Standby     bool
 	StopsWithin time.Duration
-	// MayNotStop says that StopsWithin is only assumed, so a standby waits for the end of the windows that a lost holder had.
-	MayNotStop bool
+	MayNotStop  bool
 	// Runner is what a runner offers. A zero field takes its default.
 	Runner runner.Settings
 	// Release names the build.

@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // stopAndCopy stops every node, and returns a function that gives some of them their present folders again.
@@ -153,4 +154,29 @@ func TestReplacedFoldersStopServingForGoodOnceAnythingShowsTheRecovery(t *testin
 			s.wantJobs(kept)
 		})
 	}
+}
+
+// The rehearsal leaves nothing in the cluster's own archive, so the cluster could tell it from a recovery that wrote there.
+func TestAWorkerOfARehearsalOnCopiesStopsNoCluster(t *testing.T) {
+	knownbug.Fails(t, "the rehearsal's worker has stopped the cluster")
+	s, worker := newSaga(t, "archive"), model.NodeOf(model.Worker, 1)
+	s.archiveJob()
+	putBack, own, copied := s.stopAndCopy(), s.Archive, t.TempDir()
+	must(t, os.CopyFS(copied, os.DirFS(s.ArchiveLocation())))
+	s.Archive = copied
+	s.recoverWith(copied, "")
+	putRehearsed := s.stopAndCopy()
+	putBack(s.Nodes()...)
+	s.Archive = own
+	s.Start(s.Nodes()...)
+	s.archiveJob()
+
+	putRehearsed(worker)
+	s.Start(worker)
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if status, _ := (operator.Cluster{API: s.Client}).Status(t.Context()); strings.Contains(status.String(), "which a recovery has replaced") {
+			t.Fatalf("the rehearsal's worker has stopped the cluster: %q", status.GetProblems())
+		}
+	}
+	s.Wait(s.Submit(returnsOne, nil))
 }

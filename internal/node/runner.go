@@ -24,6 +24,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/platform/stall"
+	"github.com/reprise-grid/reprise/internal/script/packages"
 	"github.com/reprise-grid/reprise/internal/script/runner"
 )
 
@@ -39,7 +40,7 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	var failingSince atomic.Pointer[time.Time]
 	r, err := runner.New(ctx, runner.Config{
 		Settings: o.runnerSettings(), Node: uint32(o.ID), Folder: folder, Log: o.Log,
-		Secrets: o.secretFolders(),
+		Secrets: o.secretFolders(), PackageFolder: filepath.Join(o.DataDir, "packages"),
 		Poll: func(ctx context.Context, poll *journalpb.RunnerPoll) (*journalpb.Placements, error) {
 			poll.Semantics = model.Semantics
 			all := endpointsOf(members)
@@ -78,10 +79,10 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	}}, fs)
 }
 
-// secretFolders lists all that hold the cluster's keys or its jobs.
+// secretFolders lists all that hold the cluster's keys or its jobs, and the file with the package index's password.
 func (o *Options) secretFolders() []string {
 	c := o.Cluster
-	return []string{filepath.Dir(c.Path()), c.Resolve(c.Credentials), c.Resolve(c.Data), c.ArchiveLocation(), o.DataDir}
+	return []string{filepath.Dir(c.Path()), c.Resolve(c.Credentials), c.Resolve(c.Data), c.ArchiveLocation(), o.DataDir, packages.LoginsFile()}
 }
 
 func (o *Options) runnerSettings() runner.Settings {
@@ -90,6 +91,7 @@ func (o *Options) runnerSettings() runner.Settings {
 		memory = machineMemory() / 2 // It shares the machine with the other nodes.
 	}
 	s.Cores, s.Owner = cmp.Or(s.Cores, uint32(runtime.NumCPU())), cmp.Or(s.Owner, access.BootstrapUser)
+	s.PackageIndex = cmp.Or(s.PackageIndex, o.Cluster.PackageIndex)
 	s.MemoryMiB = cmp.Or(s.MemoryMiB, uint32(min(memory>>20, math.MaxUint32)))
 	return s
 }

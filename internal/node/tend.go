@@ -10,7 +10,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
@@ -35,7 +36,12 @@ func (o *Options) tend(ctx context.Context, api *gateway.Gateway, mesh *live.Nod
 		if !answered || control.GetLeader() == "" {
 			continue
 		}
-		if tender.Watch(topology, heard.All, tendEvery); control.Leader == o.ID.String() && tender.HasWork(topology) {
+		leads := control.Leader == o.ID.String()
+		if leads && !o.Cluster.FixedLanes {
+			sealed, _ := monitor.Ask[*meshpb.Sealed](ctx, mesh, actor.LanePort(model.ControlLane), new(meshpb.GetSealed))
+			tender.NeededLanes = int(sealed.GetNeededLanes())
+		}
+		if tender.Watch(topology, heard.All, tendEvery); leads && tender.HasWork(topology) {
 			began := time.Now()
 			api.Tend(ctx, &tender)
 			tender.Watch(topology, heard.All, min(time.Since(began), 2*tendEvery)) // A survey waits for the silent.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -33,7 +34,7 @@ func (p *pacer) due(heap uint64, now time.Duration) bool {
 
 // await returns true after the next collection, which a node starts itself if that is due in its turn.
 func (p *pacer) await(ctx context.Context, collected <-chan struct{}, began time.Time) bool {
-	for {
+	for stops := collectorStops(); ; {
 		var turn <-chan time.Time
 		if p.node != 0 {
 			turn = time.After(untilTurn(p.node, time.Now()))
@@ -44,9 +45,20 @@ func (p *pacer) await(ctx context.Context, collected <-chan struct{}, began time
 		case <-collected:
 			return true
 		case <-turn:
-			if p.due(uint64(heapBytes()), time.Since(began)) {
+			// If Go has begun a collection, runtime.GC would add a second, which would last into another node's turn.
+			if collectorStops() == stops && p.due(uint64(heapBytes()), time.Since(began)) {
 				runtime.GC()
 			}
 		}
 	}
+}
+
+// collectorStops counts the times that the collector has stopped the world, which it does as it begins.
+func collectorStops() (stops uint64) {
+	sample := []metrics.Sample{{Name: "/sched/pauses/total/gc:seconds"}}
+	metrics.Read(sample)
+	for _, count := range sample[0].Value.Float64Histogram().Counts {
+		stops += count
+	}
+	return stops
 }

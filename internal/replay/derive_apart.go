@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // deriveApart is Derive with each cell on its own tape, since no lane can be read before the horizon.

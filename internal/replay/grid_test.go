@@ -183,7 +183,7 @@ func TestCarriedBytesAreDerivedNotRead(t *testing.T) {
 	}
 	for _, lane := range j.Lanes {
 		for _, in := range slices.Concat(lane.Epochs...) {
-			if in.Kind.Carried() && !derived[string(in.Append(nil))] {
+			if in.Followed = false; in.Kind.Carried() && !derived[string(in.Append(nil))] {
 				t.Fatalf("not derived: %+v", in)
 			}
 		}

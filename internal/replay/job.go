@@ -14,7 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/contain"
 )
 
@@ -59,8 +59,13 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 	}
 	end := report.Through
 	if options.Late && job.EndEpoch != 0 {
-		report.Through = lastBlock(ctx, src, parts, end)
-		report.late = report.Through - end
+		last, err := lastBlock(ctx, src, parts, end)
+		// What follows the end may have expired or been lost, which must not keep the job itself from being replayed.
+		// But an outage passes, and the replay would only wait for it again.
+		if errors.Is(err, history.ErrArchiveDown) {
+			return nil, err
+		}
+		report.Through, report.late = last, last-end
 	}
 	if options.Watch != nil {
 		for _, p := range parts {
@@ -91,11 +96,10 @@ func Job(ctx context.Context, src JobSource, job *reprisev1.Job, options JobOpti
 }
 
 // lastBlock returns the latest epoch in which an ended job has logged anything, or else its end.
-// What follows that end may have expired or been lost, which must not keep the job itself from being replayed.
-func lastBlock(ctx context.Context, src JobSource, parts []*partReplay, end model.Epoch) model.Epoch {
+func lastBlock(ctx context.Context, src JobSource, parts []*partReplay, end model.Epoch) (model.Epoch, error) {
 	head, err := src.Head(ctx)
 	if err != nil || head.Horizon > end || head.Chained <= end {
-		return end
+		return end, err
 	}
 	last := end
 	for _, p := range parts {
@@ -105,10 +109,10 @@ func lastBlock(ctx context.Context, src JobSource, parts []*partReplay, end mode
 			}
 			return nil
 		}); err != nil {
-			return end
+			return end, err
 		}
 	}
-	return last
+	return last, nil
 }
 
 // replayTogether takes parts through all the epochs of a report side by side, and fills it in.

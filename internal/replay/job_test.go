@@ -11,7 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/starts"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/replay"
 	"github.com/reprise-grid/reprise/internal/replay/journaltest"
 )
@@ -133,6 +133,33 @@ func TestAJobsReplayComparesTheRejectionsAfterItsEnd(t *testing.T) {
 	j.Lanes[cell.Lane()].Digests[late[0].Epoch][0] = model.CellDigest{Epoch: late[0].Epoch, Cell: cell}
 	if report, err := replay.Job(t.Context(), j, j.Jobs[id], replay.JobOptions{Late: true}); err != nil || report.Divergence.GetEpoch() != uint64(late[0].Epoch) {
 		t.Errorf("a changed rejection gives %+v: %v", report, err)
+	}
+}
+
+// unreadableLater fails to read any digest after an epoch.
+type unreadableLater struct {
+	*journaltest.Journal
+	after model.Epoch
+	err   error
+}
+
+func (s unreadableLater) CellDigests(ctx context.Context, cell model.CellID, from, through model.Epoch, yield func([]model.CellDigest) error) error {
+	if through > s.after {
+		return s.err
+	}
+	return s.Journal.CellDigests(ctx, cell, from, through, yield)
+}
+
+func TestOnlyALossAfterAJobsEndIsPassedOverInItsReplay(t *testing.T) {
+	j := journaltest.New(12, 1)
+	id, err := j.Submit("ada", "def main(args):\n  return 1\n", new(reprisev1.JobSpec))
+	must(t, err)
+	j.Run(20)
+	for cause, want := range map[error]error{history.ErrArchiveDown: history.ErrArchiveDown, history.ErrDamaged: nil, history.ErrExpired: nil} {
+		src := unreadableLater{j, model.Epoch(j.Jobs[id].EndEpoch), cause}
+		if _, err := replay.Job(t.Context(), src, j.Jobs[id], replay.JobOptions{Late: true}); !errors.Is(err, want) {
+			t.Errorf("after %q, got %v, want %v", cause, err, want)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -57,6 +59,7 @@ type actor struct {
 
 func newActor(ctx context.Context, l *link, h *host) (a *actor, err error) {
 	a = &actor{link: l, batches: h.batches, playback: h.playback, outside: &outside{link: l, scratch: h.options.Hosted.Folder}, options: h.options}
+	a.outside.setBack = !slices.Contains([]reprisev1.Setback{reprisev1.Setback_SETBACK_UNSPECIFIED, reprisev1.Setback_SETBACK_CLEARED}, h.record.Job.GetSetback())
 	a.outside.connections, err = newConnections(ctx, l.api, h.record)
 	if old := h.record.Manifest.Continues; old != 0 && err == nil {
 		a.lender, err = newLender(ctx, l.api, old, h.record.Entries)
@@ -112,7 +115,7 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	last.Log = append(last.Log, [2]any{record.EntryName, entry})
 	a.link.post(effects...)
 	a.playback.weight.Add(entry.Weight())
-	if a.options.Hosted.Progress != nil && entry.Strand != keptStrand { // A script that only crashes must come to fail.
+	if a.options.Hosted.Progress != nil && entry.Strand != keptStrand && entry.Strand != executedStrand { // A script that only crashes must come to fail.
 		a.options.Hosted.Progress()
 	}
 	if entry.Output() != nil { // The job has an output only once its log names it.

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/reprise-grid/reprise/internal/script/notebook"
+	"github.com/reprise-grid/reprise/internal/script/packages"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -26,6 +28,10 @@ type Bundle struct {
 	// Folder is where the script lies.
 	Folder string
 
+	// lock has the versions for its first start, if they are chosen already.
+	lock packages.Lock
+	// badBlock says why the dependencies that the script itself names are not among its requirements.
+	badBlock error
 	// here has the files that lie on this machine, by hash. fetch gets the others from a record.
 	here  map[string]localFile
 	fetch func(ctx context.Context, sha256 string, to io.Writer) error
@@ -43,6 +49,9 @@ func Pack(file string, inputs, args []string) (*Bundle, error) {
 	}
 	b := &Bundle{Folder: folder, here: map[string]localFile{}}
 	b.Manifest = record.Manifest{Format: record.Version, Main: filepath.Base(file), Args: slices.Clone(args), Threads: 1}
+	if notebook.Is(file) {
+		b.Manifest.Format = record.Latest
+	}
 	if err := b.addModule(b.Manifest.Main); err != nil {
 		return nil, err
 	}
@@ -139,27 +148,46 @@ func (b *Bundle) add(name, from string, input bool) error {
 }
 
 var (
-	// imports matches an import statement with its further lines, or a call of import_module.
-	imports = regexp.MustCompile(`(?m)(?:^|[:;\r\x{feff}])[ \t]*(?:from[ \t.][^\n#]*?)?\bimport\b(?:\\\r?\n|\((?:#.*|[^)#])*\)|[^\n#])*|import_module\([^)]*\)`)
-	word    = regexp.MustCompile(`[\pL_][\pL\pN_]*`)
+	// imports matches an import statement with its further lines, a call of import_module, or a notebook's line that runs a module.
+	imports = regexp.MustCompile(`(?m)(?:^|[:;\r\x{feff}])[ \t]*(?:from[ \t.][^\n#]*?)?\bimport\b(?:\\\r?\n|\((?:#.*|[^)#])*\)|[^\n#])*|import_module\([^)]*\)|^[ \t]*(?:%(?:run|load_ext|aimport)|%time(?:it)? +(?:from|import)|![ \t]*python3?) .*`)
+	// runs matches a notebook's line that runs a file, whose name need not be a module's.
+	runs = regexp.MustCompile(`(?m)^[ \t]*(?:%run|![ \t]*python3?)(?: +-\S+)* +(?:["']([^"'\n]+\.(?:py|ipynb))["']|(\S+\.(?:py|ipynb))\s)`)
+	word = regexp.MustCompile(`[\pL_][\pL\pN_]*`)
 )
 
-// addModule adds a source file, and every module that the words of one of its imports could name.
+// addModule adds a source file, every module that the words of one of its imports could name, and the files that it runs.
 func (b *Bundle) addModule(name string) error {
 	from := filepath.Join(b.Folder, name)
 	if err := b.add(name, from, false); err != nil {
 		return err
 	}
 	source, err := os.ReadFile(from)
-	if err == nil && name == b.Manifest.Main {
+	if err == nil && name == b.Manifest.Main && !notebook.Is(name) {
 		err = CheckSource(name, source)
 	}
-	for _, statement := range imports.FindAllString(string(source), -1) {
+	code, unfit := notebook.CodeOf(name, source)
+	if err == nil && unfit != nil {
+		return fmt.Errorf("the notebook %s cannot be run: %w", name, unfit)
+	}
+	if err == nil && name == b.Manifest.Main {
+		var inline packages.Requirements
+		if err := inline.AddInline(code); err != nil {
+			inline, b.badBlock = nil, fmt.Errorf("%s: %w", name, err)
+		}
+		b.setRequirements(inline)
+	}
+	for _, statement := range imports.FindAllString(code, -1) {
 		words := append(word.FindAllString(statement, -1), "__init__")
 		// A relative import may start from any folder above the file.
 		for folder := name; folder != "." && err == nil; {
 			folder = path.Dir(folder)
 			err = b.addNamed(folder, words)
+		}
+	}
+	for _, line := range runs.FindAllStringSubmatch(code, -1) {
+		other := path.Clean(line[1] + line[2])
+		if found, missing := fs.Stat(os.DirFS(b.Folder), other); err == nil && missing == nil && !found.IsDir() && b.find(other) < 0 {
+			err = b.addModule(other)
 		}
 	}
 	return err

@@ -15,12 +15,13 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 // A receiver that finds nothing looks again, ever more rarely.
-const firstLook, lastLook = 5 * time.Millisecond, 500 * time.Millisecond
+var lookWaits = backoff.Waits[time.Duration]{First: 5 * time.Millisecond, Most: 500 * time.Millisecond}
 
 // sender answers a send: it is the API's session in which one strand numbers its messages. A resume repeats them under the same numbers.
 type sender struct {
@@ -109,7 +110,7 @@ func (s *connections) receive(ctx context.Context, asked *request) (received, er
 	defer cancel()
 	c := s.get(asked.Session)
 	var ended json.RawMessage
-	for pause := firstLook; ; pause = min(2*pause, lastLook) {
+	for pause := lookWaits.First; ; pause = lookWaits.After(pause) {
 		next, err := c.next(ctx, s.api, jobs, asked.Name)
 		if err != nil || next.Reply != nil {
 			return next, err
@@ -117,7 +118,7 @@ func (s *connections) receive(ctx context.Context, asked *request) (received, er
 		if ended != nil {
 			return received{Ended: ended}, nil
 		}
-		if pause == lastLook && asked.Name != "" {
+		if pause == lookWaits.Most && asked.Name != "" {
 			if err := s.checkTaken(ctx, jobs[0], asked); err != nil {
 				return next, err
 			}

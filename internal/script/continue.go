@@ -3,11 +3,14 @@ package script
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/notebook"
+	"github.com/reprise-grid/reprise/internal/script/packages"
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -18,6 +21,14 @@ func Continue(ctx context.Context, api *client.Client, r *record.Record, o Rerun
 		return nil, nil, err
 	}
 	b, err := o.bundle(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if slices.Equal(b.Manifest.Requirements, r.Manifest.Requirements) {
+		b.lock, err = r.Lock(), o.checkLock(ctx, r)
+	} else if err = b.FitCluster(ctx, api, false, o.note); err == nil && (o.Installer != nil || r.Lock() != nil) {
+		err = b.CheckPackages(ctx, o.Options)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -62,9 +73,20 @@ func (o RerunOptions) bundle(r *record.Record) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := changed.Require(nil, o.Installer != nil, o.note); err != nil {
+		return nil, err
+	}
 	changed.fetch, changed.Manifest.Threads, changed.Manifest.RetryUnknown = b.fetch, b.Manifest.Threads, b.Manifest.RetryUnknown
 	changed.Manifest.Given = b.Manifest.Given
-	changed.Manifest.Format = b.Manifest.Format // The record's answers fit only its own seeds and strands.
+	switch { // The record's answers fit only its own seeds and strands.
+	case b.Manifest.Format >= record.Version:
+		changed.Manifest.Format = max(changed.Manifest.Format, b.Manifest.Format)
+	case notebook.Is(o.Program):
+		return nil, fmt.Errorf("the record of job %d is older than notebooks, and fits only a script", r.Job.GetId())
+	default:
+		changed.Manifest.Format = b.Manifest.Format
+	}
+	changed.setRequirements(packages.Requirements(changed.Manifest.Requirements).After(b.Manifest.Requirements, r.Lock()))
 	for _, file := range b.Manifest.Files {
 		if changed.find(file.Name) < 0 {
 			changed.Manifest.Files = append(changed.Manifest.Files, file)

@@ -104,7 +104,7 @@ func (s *helpers) start(ctx context.Context, name, reads string, sizes []int) {
 
 // awaitRunner reports whether a helper has got one, and otherwise cancels it.
 func (s *helpers) awaitRunner(ctx context.Context, id uint64) bool {
-	for pause := firstLook; ; pause = min(2*pause, lastLook) {
+	for pause := lookWaits.First; ; pause = lookWaits.After(pause) {
 		job, err := s.link.api.Job(ctx, id)
 		switch {
 		case err != nil, strings.HasPrefix(job.WaitingFor, hosting.Unsuited), job.WaitingFor == hosting.NoneUp:

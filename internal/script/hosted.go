@@ -23,6 +23,8 @@ type Hosted struct {
 	Turn uint32
 	// Folder is an empty one for the script.
 	Folder string
+	// Base describes its interpreter.
+	Base process.Installation
 	// Isolation, MemoryMiB and Cores are as in process.Script.
 	Isolation *process.Isolation
 	MemoryMiB int64

@@ -23,6 +23,8 @@ import (
 // keptStrand has the places of those saves.
 const keptStrand = record.MainStrand + "/save:kept"
 
+const savedOtherwise = "the script has saved something else under that name, which stands"
+
 // smallAtOnce files are saved side by side, since each waits for several round trips.
 const smallAtOnce = 32
 
@@ -150,12 +152,17 @@ func (k *keeper) keep(ctx context.Context, f leftover, position int) (why string
 	if err != nil || refused == nil {
 		return "", err
 	}
-	var answer struct{ Refused struct{ Message string } }
-	err = json.Unmarshal(refused, &answer)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.refusal = answer.Refused.Message
+	k.refusal, err = messageOf(refused)
 	return k.refusal, err
+}
+
+// messageOf reads a refusal.
+func messageOf(refused []byte) (string, error) {
+	var answer struct{ Refused struct{ Message string } }
+	err := json.Unmarshal(refused, &answer)
+	return answer.Refused.Message, err
 }
 
 // isHollow counts a file against what a sandbox can hold. Only holes take the files past that, and could keep a runner hashing for hours.
@@ -175,7 +182,7 @@ func (k *keeper) obstacle(asked *request) string {
 		clashes = clashes || k.saved[name].Name != ""
 	}
 	if clashes {
-		return "the script has saved something else under that name, which stands"
+		return savedOtherwise
 	} else if isCredential(asked.Name, asked.passed) {
 		return maybeCredential
 	}
@@ -196,15 +203,22 @@ func (k *keeper) log(ctx context.Context, asked *request) (refused []byte, err e
 	return refused, err
 }
 
-// keepFiles is for a script on a runner, unless the cause of its end leaves that to its next start.
-func (in *incarnation) keepFiles(ctx context.Context, h *host, b *Bundle, cause error) error {
+// keepFiles saves an executed notebook and what a script has left on a runner, unless the cause of its end leaves that to its next start.
+func (in *incarnation) keepFiles(ctx context.Context, h *host, b *Bundle, end record.End, cause error) error {
 	hosted := in.options.Hosted
 	isLast := cause == nil || hosted.LastTry || errors.As(cause, new(process.Exceeded))
-	if hasJob := ctx.Err() == nil; hosted.Folder == "" || !h.began || !hasJob || !isLast {
+	if hasJob := ctx.Err() == nil; !h.began || !hasJob || !isLast {
 		return nil
 	}
-	unkept, err := h.keepFiles(ctx, b.Manifest.Files, hosted.Folder)
-	if err == nil {
+	if cause != nil {
+		end.Error = cause.Error()
+	}
+	unkept, err := h.saveExecuted(ctx, b.Manifest.Main, end.Error)
+	var left []record.Unkept
+	if err == nil && hosted.Folder != "" {
+		left, err = h.keepFiles(ctx, b.Manifest.Files, hosted.Folder)
+	}
+	if unkept = append(unkept, left...); err == nil && (hosted.Folder != "" || unkept != nil) {
 		in.notices.unkept(unkept)
 	}
 	return err

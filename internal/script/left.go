@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -21,14 +22,17 @@ const (
 	leftAtOnce = 256
 	// leftPatience bounds how long an ended job holds a runner's cores while the cluster does not answer.
 	leftPatience = 10 * time.Minute
+	endedUnder   = "the job was ended"
 )
 
 // keepLeft is for a script whose end its job has not heard of. It does nothing while the job goes on.
 func (in *incarnation) keepLeft(ctx context.Context, cause error) error {
 	h, api := in.host, in.api.RetryingFor(leftPatience)
 	ended, isOver := errors.AsType[jobEnded](cause)
-	if h == nil || !h.began || in.options.Hosted.Folder == "" || !isOver || in.toldOf(ended.job) {
+	if h == nil || !h.began || !isOver || in.toldOf(ended.job) {
 		return nil
+	} else if in.options.Hosted.Folder == "" {
+		return h.leaveExecuted()
 	}
 	var (
 		left record.Left
@@ -40,11 +44,15 @@ func (in *incarnation) keepLeft(ctx context.Context, cause error) error {
 		left.Files = append(left.Files, *asked.File)
 		return nil, nil
 	}
+	unkept, err := h.saveExecuted(ctx, h.record.Manifest.Main, endedUnder)
+	if err != nil {
+		return err
+	}
 	return h.withLeftovers(h.record.Manifest.Files, in.options.Hosted.Folder, func(k *keeper) error {
 		if err := k.keepAll(ctx); err != nil {
 			return err
 		}
-		left.NoteUnkept(k.unkept...)
+		left.NoteUnkept(append(unkept, k.unkept...)...)
 		slices.SortFunc(left.Files, func(a, b record.File) int { return cmp.Or(cmp.Compare(a.Size, b.Size), cmp.Compare(a.Name, b.Name)) })
 		text := encode(left)
 		list, err := client.NewContent("the list", bytes.NewReader(text), int64(len(text)))
@@ -70,7 +78,13 @@ func (k *keeper) storeInOrder(ctx context.Context, api *client.Client, job uint6
 	}
 	var waiting []*client.Content
 	for i, file := range files {
-		content, err := client.NewContent(file.Name, reopenedLeftover{k.leftovers, listed[file.Name]}, file.Size)
+		var from io.ReaderAt = reopenedLeftover{k.leftovers, listed[file.Name]}
+		if file.IsExecutedNotebook() {
+			var executed bytes.Buffer
+			_ = k.host.executed.Write(&executed) // It has been written before.
+			from = bytes.NewReader(executed.Bytes())
+		}
+		content, err := client.NewContent(file.Name, from, file.Size)
 		if err != nil {
 			return err
 		}

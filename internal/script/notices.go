@@ -28,6 +28,19 @@ func (n *notices) unrecorded(name string) bool {
 	return len(n.Unrecorded) < record.MaxNoticed
 }
 
+// awaits says why the script cannot start yet, or with "", that it waits no longer. A helper has no notices.
+func (n *notices) awaits(why string) {
+	if n == nil {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if (n.Awaited == "") != (why == "") {
+		n.Awaited = why
+		n.link.post(logged(record.NoticesName, n.Notices))
+	}
+}
+
 // unkept is for a script that has ended.
 func (n *notices) unkept(all []record.Unkept) {
 	n.mu.Lock()

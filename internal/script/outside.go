@@ -35,6 +35,8 @@ type outside struct {
 	connections *connections
 	// scratch is as for spool.
 	scratch string
+	// setBack says that the script may have made requests in history that was lost.
+	setBack bool
 }
 
 func (o *outside) answer(ctx context.Context, asked *request) ([]byte, error) {
@@ -87,6 +89,10 @@ func (o *outside) call(ctx context.Context, asked *request) ([]json.RawMessage, 
 	}
 	if asked.Name == downloadMethod {
 		return nil, o.download(ctx, asked)
+	}
+	if o.setBack && (asked.Name == "Submit" || asked.Name == "RetryArray") {
+		return nil, fmt.Errorf("a recovery or restore has set job %d back, so the job that it now submits may have run; "+
+			"if that may run again, use `reprise confirm %d --allow-repeats`", o.link.job, o.link.job)
 	}
 	method, found := reflect.TypeFor[client.API]().MethodByName(asked.Name)
 	if !found {

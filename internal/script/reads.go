@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/script/notebook"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -25,7 +26,10 @@ type watching struct {
 	beyond []string
 }
 
-var quotedText = regexp.MustCompile(`"[^"\n]+"|'[^'\n]+'`)
+var (
+	quotedText = regexp.MustCompile(`"[^"\n]+"|'[^'\n]+'`)
+	shellLine  = regexp.MustCompile(`(?m)^!.+`) // as in a notebook
+)
 
 // readsSetting has the times, in nanoseconds, from which a file may be the script's own: that of this start, and for a resume, the job's.
 func (h *host) readsSetting() any {
@@ -126,8 +130,9 @@ func wordsOf(m *record.Manifest, folder string) (words []string) {
 	texts := slices.Clone(m.Args)
 	for _, file := range m.Files {
 		if !file.Input {
-			source, _ := os.ReadFile(filepath.Join(folder, file.Name)) // Python will tell of that.
-			for _, quoted := range quotedText.FindAllString(string(source), -1) {
+			code := codeIn(folder, file.Name)
+			texts = append(texts, shellLine.FindAllString(code, -1)...)
+			for _, quoted := range quotedText.FindAllString(code, -1) {
 				texts = append(texts, quoted[1:len(quoted)-1])
 			}
 		}
@@ -137,4 +142,11 @@ func wordsOf(m *record.Manifest, folder string) (words []string) {
 	}
 	slices.Sort(words)
 	return slices.Compact(words)
+}
+
+// codeIn returns that of a script, a module or a notebook. Python will tell if it cannot be read.
+func codeIn(folder, name string) string {
+	source, _ := os.ReadFile(filepath.Join(folder, name))
+	code, _ := notebook.CodeOf(name, source)
+	return code
 }

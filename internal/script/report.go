@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/script/notebook"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -50,7 +51,7 @@ func payloadOf(value json.RawMessage) *reprisev1.Payload {
 
 // differs names the first way in which a rerun is not the job. Each thread's output is compared apart.
 func (o *Outcome) differs(r *record.Record) string {
-	ours, theirs := stdoutByStrand(o.Output), stdoutByStrand(r.Output)
+	ours, theirs := stdoutByStrand(o.Output, r.Manifest), stdoutByStrand(r.Output, r.Manifest)
 	strands := slices.AppendSeq(slices.Collect(maps.Keys(ours)), maps.Keys(theirs))
 	slices.Sort(strands)
 	for _, strand := range slices.Compact(strands) {
@@ -60,16 +61,21 @@ func (o *Outcome) differs(r *record.Record) string {
 			}
 		}
 	}
-	recorded := r.Outputs()
-	for _, name := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(o.Saved)), maps.Keys(recorded)))) {
-		if ours, theirs := o.Saved[name].SHA256, recorded[name].SHA256; ours != theirs {
+	saved, recorded := maps.Clone(o.Saved), r.Outputs()
+	if ours, theirs := takeExecuted(saved), takeExecuted(recorded); ours != theirs && ours != "" && theirs != "" {
+		return "its cells show other values or pictures than the job's; --outputs keeps the executed notebook"
+	}
+	for _, name := range slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(saved)), maps.Keys(recorded)))) {
+		if ours, theirs := saved[name].SHA256, recorded[name].SHA256; ours != theirs {
 			return fmt.Sprintf("the hash of its file %q is %.16s, and in the job %.16s", name, cmp.Or(ours, "missing"), cmp.Or(theirs, "missing"))
 		}
 	}
+	fromHome := o.fromHome(r)
+	anywhere := func(text string) string { return libraries.ReplaceAllString(fromHome.Replace(text), "") }
 	switch {
 	case r.End == nil:
 		return "the job's script has not reached its end"
-	case o.Error != r.End.Error:
+	case anywhere(o.Error) != anywhere(r.End.Error):
 		return fmt.Sprintf("it %s, and the job's script ended with %s", o.State, cmp.Or(r.End.Error, "no error"))
 	case !slices.Equal(tokensOf(string(o.Result)), tokensOf(r.Job.Result.GetJson())):
 		return fmt.Sprintf("its result is not the job's, which is %.200s", r.Job.Result.GetJson())
@@ -77,17 +83,36 @@ func (o *Outcome) differs(r *record.Record) string {
 	return o.differsInStderr(r)
 }
 
+// takeExecuted removes an executed notebook, whose file has times and addresses, and returns its digest.
+func takeExecuted(files map[string]record.File) string {
+	for name, file := range files {
+		if file.IsExecutedNotebook() {
+			delete(files, name)
+			return file.Essence()
+		}
+	}
+	return ""
+}
+
+// fromHome removes the script's folder, which is another in each start, from paths.
+func (o *Outcome) fromHome(r *record.Record) *strings.Replacer {
+	homes := []string{o.folder + "/", "/"}
+	for _, each := range r.Environments {
+		homes = append(homes, each.Folder+"/", "/")
+	}
+	return strings.NewReplacer(homes...)
+}
+
+// libraries matches the folder of a package, which is another on each machine.
+var libraries = regexp.MustCompile(`/[^\s'"()]*/site-packages/`)
+
 // folders matches the start of an absolute path.
 var folders = regexp.MustCompile(`(?:^|\B)/(?:[^/\s"]+/)+`)
 
 // differsInStderr compares which lines there are, since a warning is given only once, wherever a start first meets it.
 // It passes over what is no result: times, folders, ids of processes, progress bars, a failure's traceback and the host's remarks.
 func (o *Outcome) differsInStderr(r *record.Record) string {
-	homes := []string{o.folder + "/", "/"}
-	for _, each := range r.Environments {
-		homes = append(homes, each.Folder+"/", "/")
-	}
-	fromHome := strings.NewReplacer(homes...)
+	fromHome := o.fromHome(r)
 	read := func(lines []record.Line) map[string]string {
 		texts := map[string]string{}
 		for _, line := range lines {
@@ -129,10 +154,11 @@ func tokensOf(result string) (tokens []json.Token) {
 	return tokens
 }
 
-func stdoutByStrand(lines []record.Line) map[string][]string {
+// stdoutByStrand leaves out the times that a notebook's magics print.
+func stdoutByStrand(lines []record.Line, of *record.Manifest) map[string][]string {
 	texts := map[string][]string{}
 	for _, line := range lines {
-		if line.Stream == record.Stdout {
+		if line.Stream == record.Stdout && (!notebook.Is(of.Main) || !notebook.IsTiming(line.Text)) {
 			texts[line.Strand] = append(texts[line.Strand], line.Text)
 		}
 	}

@@ -24,6 +24,21 @@ func TestARerunComparesStandardErrorButForTimesAndFolders(t *testing.T) {
 	}
 }
 
+func TestARerunComparesItsErrorButForTheScriptsFolder(t *testing.T) {
+	r := &record.Record{
+		Job: &reprisev1.Job{}, End: &record.End{Error: "FileNotFoundError: '/home/a b/data.csv'"}, Environments: []record.Environment{{Folder: "/home/a b"}},
+	}
+	for text, differs := range map[string]bool{
+		"FileNotFoundError: '/tmp/r/data.csv'":  false,
+		"FileNotFoundError: '/tmp/r/other.csv'": true,
+		"FileNotFoundError: '/opt/data.csv'":    true,
+	} {
+		if said := (&Outcome{Error: text, folder: "/tmp/r"}).differs(r); said != "" != differs {
+			t.Errorf("for %q, it says %q", text, said)
+		}
+	}
+}
+
 func TestARerunPassesOverProcessIDsAndIdleWorkersInStandardError(t *testing.T) {
 	linesOf := func(text string) []record.Line { return []record.Line{{Stream: record.Stderr, Text: text}} }
 	r := &record.Record{Job: &reprisev1.Job{}, End: new(record.End), Output: linesOf("[4711] found 3 of 500, pid=8\n")}

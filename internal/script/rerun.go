@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/reprise-grid/reprise/internal/script/process"
@@ -21,6 +22,8 @@ type RerunOptions struct {
 	Args []string
 	// Outputs, if set, is a new folder for the files that the script saves.
 	Outputs string
+	// Debug, if set, runs the script under pdb.
+	Debug *Debug
 }
 
 // The values of Outcome.State.
@@ -85,10 +88,20 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	h := newHost(r, newBatches(), o.Options, func(lines []record.Line) {
 		printing.Lock()
 		defer printing.Unlock()
-		output = append(output, lines...)
+		output = append(output, slices.DeleteFunc(lines, isPrompts)...)
 	})
 	h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs
+	if h.debugging, err = newDebugging(r, o.Debug); err != nil {
+		return Outcome{}, err
+	}
+	if err := h.provideForRerun(ctx, python, &b.Manifest); err != nil {
+		return Outcome{}, err
+	}
+	defer h.packages.Release()
 	end, err := h.run(ctx, python, &b.Manifest, at)
+	if err == nil {
+		_, err = h.saveExecuted(ctx, b.Manifest.Main, end.Error)
+	}
 	if err == nil && r.Manifest.Hosted {
 		_, err = h.keepFiles(ctx, b.Manifest.Files, at.working)
 	}
@@ -98,7 +111,7 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		outcome.Saved[name] = *e.File
 	}
 	switch {
-	case errors.As(err, &outcome.Difference):
+	case errors.As(err, &outcome.Difference), errors.Is(err, errQuit):
 		outcome.State, outcome.Error = Stopped, err.Error()
 	case err != nil:
 		return outcome, err

@@ -28,6 +28,10 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 	if ctx.Err() != nil {
 		return end, context.Cause(ctx)
 	}
+	if err := in.provide(ctx, h, b); err != nil {
+		return end, err
+	}
+	defer h.packages.Release()
 	if in.options.Hosted.Folder != "" {
 		at, err := in.options.Hosted.unpack(ctx, b)
 		if err != nil {
@@ -98,6 +102,8 @@ func (in *incarnation) runAmong(ctx context.Context, h *host, b *Bundle, at site
 		}
 		defer h.workspace.Close()
 		hosts, scripts = siteOf(h.workspace.Site()), siteOf(h.workspace.ScriptsSite())
+	} else if b.Manifest.Format < 3 && len(h.record.Environments) > 0 && !how.isNew {
+		in.options.note("Its record is too old to say which files it found, so code that runs again changes them a second time. An empty folder avoids that.")
 	}
 	if !how.isCopy && b.Manifest.Format >= 3 {
 		h.inputs = watchInputs(b.Manifest.Files, hosts)
@@ -191,7 +197,8 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 
 func firstOf(r *record.Record) (first workspace.First) {
 	for _, e := range r.Environments {
-		if e.Found != "" && first.Prints == nil {
+		isRunners := r.Manifest.Hosted && e.Found == "" && e.Folder == r.Environments[0].Folder
+		if !isRunners && (first.Folder == "" || first.Prints == nil && e.Prints != nil) {
 			first = workspace.First{Prints: e.Prints, Site: workspace.Site{Folder: e.Folder, Working: e.Working}, Read: r.Notices.Unrecorded}
 		}
 	}

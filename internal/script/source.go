@@ -10,11 +10,11 @@ import (
 	"strings"
 )
 
-const notebook = "a notebook"
+const aNotebook = "a notebook"
 
 // otherKinds says what files are whose names end so.
 var otherKinds = map[string]string{
-	".ipynb": notebook, ".qasm": "a circuit", ".md": "a document", ".rmd": "a document", ".qmd": "a document", ".html": "a document",
+	".ipynb": aNotebook, ".qasm": "a circuit", ".md": "a document", ".rmd": "a document", ".qmd": "a document", ".html": "a document",
 	".json": "data", ".jsonl": "data", ".csv": "data", ".tsv": "data", ".yaml": "data", ".yml": "data", ".toml": "data",
 	".sh": otherLanguage, ".r": otherLanguage, ".jl": otherLanguage, ".m": otherLanguage, ".js": otherLanguage,
 }
@@ -34,8 +34,8 @@ func CheckSource(path string, source []byte) error {
 	switch kind := kindOf(path, bytes.TrimPrefix(source, []byte("\uFEFF"))); kind {
 	case "":
 		return nil
-	case notebook:
-		return fmt.Errorf("%s is a notebook, whose cells Reprise does not run; make a script of it with `jupyter nbconvert --to script`, and give that", path)
+	case aNotebook:
+		return fmt.Errorf("%s is a notebook; give it as a file whose name ends in .ipynb", path)
 	default:
 		return fmt.Errorf("%s is %s; give a Python script in UTF-8, and with --input any file that it reads or runs", path, kind)
 	}
@@ -52,7 +52,7 @@ func kindOf(path string, source []byte) string {
 	case pythonShebang.Match(source), statement.Match(source) && !bytes.Contains(source, []byte("\n```")):
 		return ""
 	case isJSON && bytes.Contains(first, []byte(`"cells"`)):
-		return notebook
+		return aNotebook
 	case isJSON && len(first) == len(text), numbers.Match(text):
 		return cmp.Or(otherKinds[ending], "data")
 	case ending != ".py" && shellShebang.Match(source):

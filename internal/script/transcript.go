@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/reprise-grid/reprise/internal/script/notebook"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -55,6 +56,8 @@ type partialLine struct {
 type transcript struct {
 	screens map[string]io.Writer
 	keep    func([]record.Line)
+	// executed also gets what is shown. It stays empty unless the script is a notebook.
+	executed notebook.Copy
 
 	mu        sync.Mutex
 	positions map[string]int
@@ -203,6 +206,7 @@ func (t *transcript) appendIfNew(lines []record.Line, from source, text []byte) 
 func (t *transcript) write(stream string, text []byte) {
 	if screen := t.screens[stream]; screen != nil {
 		_, _ = screen.Write(text) // The job goes on without a screen.
+		t.executed.Print(stream, text)
 	}
 }
 

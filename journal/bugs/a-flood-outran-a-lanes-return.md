@@ -1,6 +1,6 @@
 # A flood outran a lane's return
 
-**Open.** It is a stall, and 6b0dee3a has it too.
+**Fixed where the cluster can carry the flood.** It is a stall, and 6b0dee3a has it too.
 
 **How it shows.** Jobs of four parts each send 4 kB a part in every epoch, and one of two data lanes loses its majority. After its return the hashes fall ever further behind, and some jobs of other researchers wait.
 Here five journal nodes and three workers of 1 GiB shared three cores. All kept up until the outage.
@@ -15,14 +15,24 @@ These are single runs. The last two ended under 50 s after the return.
 
 **Found by.** An independent tester's case (a model's), on a crowded machine.
 
-**Cause.**
+**Cause.** Logical time goes on through an outage, so each part then has 2 MiB of crossings on their way. The gate keeps 32 MiB, and counted each body twice. It dropped the rest, and asked for them
+when their turn came. All three copies then sent all 2 MiB again, and it dropped most again. So a lane that was behind carried each body about nine times, and some parts got nothing through for 20 s.
+Inputs also piled up behind those parts until their shard's feed stopped.
 
-- Logical time goes on through an outage, so parts owe every message of it. They can pay only with the cores that the flood leaves, and each message now costs more, since it waits on the disk.
-- No ceiling slows them. Such a part needs under 2 millicores of fuel, since carrying and saving its messages is not priced. The first ceilings that workers asked for were 6 to 65.
-- What a late part sends is stamped with the present, so its late recipient cannot take it yet. Those inputs fill the copy's backlog, and the feed stops for the whole shard.
+**Wrong guess.** We first blamed the price of crossings, since no ceiling slowed these parts. Only a log of each cell's epoch and of what held it showed that they waited for stamps on a lane that had room.
 
-**What helps.** Cancel the flooding jobs. Each ends only once it has caught up with that order. With 12, the hashes were level about 35 s later.
+**Fix.** The gate keeps equal bodies once. A stream that it has lacked a body of stays within 256 KiB of what has passed, until it is empty. The inputs of a cell that is held a second behind wait on the worker's disk.
 
-**Not fixed.** It needs a price on crossings, which changes the rules, and a feed that can leave one cell behind.
+Sixteen such jobs on two cores, with three journal nodes, after all workers were paused for 20 s. Each row is one run, and gives the epochs by which the hashes were behind.
 
-**Tests.** Marked: `TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp` and `TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed`.
+| | At once | After 9 s | After 40 s |
+|---|---|---|---|
+| Inputs on the disk | 296 | 610 | 2,370 |
+| With ceilings for such parts too | 262 | 870 | 3,367 |
+| With the gate's fix too | 265 | 12 | 13 |
+
+**Still open.** A flood that the cluster cannot carry at all is not slowed. [One attempt](../experiments/ceilings-for-floods.patch) gave a part that loses ground for 5 s half the pace that it had kept, and priced
+crossings as a surge under low ceilings. With the same jobs on one core, the hashes still lost 60 epochs a second, against about 70 without. The new price raised the fuel by which the next ceiling was measured, and forbidding a rise did not help.
+A price under every ceiling was not tried: a sound job that is briefly slowed would lose messages to full mailboxes. Cancel such jobs.
+
+**Tests.** `TestAGateThatIsShortOfRoomKeepsItsLaneBusy`, `TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed` and `TestInputsThatWaitedOnTheDiskChangeNothing`. Marked: `TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp`.

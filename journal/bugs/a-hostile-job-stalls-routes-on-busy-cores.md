@@ -7,6 +7,6 @@ On four saturated cores the longest was 325 ms, and 244 ms at ed40cd2. Nothing w
 
 **Found by.** The audit, on the running system.
 
-**Cause.** Not traced, and no fix was tried.
+**Cause.** That of `telemetry_step` is not traced, and no fix was tried. The largest program stalls routes for 65 to 304 ms [even in a nearly idle cluster](../promise-check-13.md#the-largest-program-stalls-other-routes), after it has been compiled.
 
 **Test.** Only the audit shows it. It depends on the machine's load, so a marked test would not be certain.

@@ -13,7 +13,7 @@
   Other files are hidden from the script, and give way to the job's as a crash's do. A first file that differs gets a stand-in, which stops the resume by name if it is used. So does a missing one that the script had read. A first file under another name is refused at once.
 - **Not chosen.** Logging each name before its first write costs a wait each time, and misses other programs' writes. Refusing every folder that differs refuses new ones that have a note in them.
 - **Tests.** Those in `test_script_copies.py` that have `another_machine` or `moved` in their names.
-- **Cost and limits.** One wait for the journal at a start, and 11 bytes of log for each file. Earlier releases pass over that telemetry, so nothing waits for `cluster finalize`; their own jobs have only the first fix.
+- **Cost and limits.** One wait for the journal at a start, and 11 bytes of log for each file. Earlier releases pass over that telemetry, so nothing waits for `cluster finalize`; their own jobs have [a rule of their own](a-record-without-prints-trusted-a-moved-folder.md).
   A reader of the job can test a guess at a file's name and whole content, so of a file with a credential's name only the name counts. A file beyond the smallest 256 MiB counts by its size and time.
-  A new folder that cannot be listed or kept is refused. A job whose first folder had no baseline, as under `--in-place` or with a full cache, has no hashes, and so only the first fix.
+  A new folder that cannot be listed or kept is refused. A job whose first folder had no baseline, as under `--in-place` or with a full cache, has no hashes, and comes under that rule too.
   A working folder is left as it is if the job began with none apart from the script's, or if it holds the user's home or the first one.

@@ -12,4 +12,6 @@
 
 **Test.** `TestAJobsReplayComparesTheRejectionsAfterItsEnd`.
 
-**Limits.** An evidence file ends with its job, and the manual now says so. If the history after the end has [expired](../horizon.md#limits) or cannot be read, the replay stops at the end as before.
+**Limits.** An evidence file ends with its job, and the manual now says so. If the history after the end has [expired](../horizon.md#limits) or is damaged, the replay stops at the end as before.
+
+**A regression, since fixed.** The search also passed over an outage of the archive, which the replay then met again. So with a silent bucket it failed after 30 s, not 15. It now fails with the search, as `TestOnlyALossAfterAJobsEndIsPassedOverInItsReplay` demands.

@@ -1,6 +1,6 @@
 # A test counted a lane's workers after their loan could have ended
 
-**How it showed.** `TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers` failed once relays sent a few more messages, which gave its seed another run.
+**How it showed.** `TestLoadLeavesHeavyLanesTheirWorkers` failed once relays sent a few more messages, which gave its seed another run.
 
 **Found by.** The simulator, while the notices of lost replies were being fixed.
 

@@ -11,4 +11,13 @@ The agent has no part in this, so those of earlier releases are served too. Havi
 
 **Tests.** `TestOneNodesWordCannotKeepTheLeadMoving` now allows a lying agent no move. `TestAnAgentIsServedThroughAFollower` cuts the link for good, and sees results, commands and replies pass in one term.
 
-**Cost.** That agent's routes have one more hop each way. Followers of the last release pass nothing on, so its word counts as before until `cluster finalize`.
+**Cost.** That agent's routes have one more hop each way.
+
+## Before an upgrade is finalized
+
+The first fix waited for `cluster finalize`, as followers of the last release pass nothing on. So the hole stayed open for as long as an operator tried the release, even with every node new.
+
+A replica of this release shows what it is by the standing in its reports, so no switch is needed. The leader picks the way among those, and a follower stands in only for such a leader.
+What remains is an agent that names every replica of this release as unreached, beside an old one that it reaches. [That moves the lead to the old one](../limits-of-connectors.md#an-agent-that-lies-about-its-links), and never between new ones.
+
+**Tests.** `TestAnAgentsLieMovesNoLeadBeforeTheUpgradeIsFinalized`, and `TestAnAgentIsServedBeforeTheUpgradeIsFinalized` for true cuts with none, one or two old followers.

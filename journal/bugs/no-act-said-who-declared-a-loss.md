@@ -10,4 +10,4 @@
 
 **Test.** `TestWhoDeclaredANodeLostIsAmongTheActs`.
 
-**Limit.** If that node dies before lane 0 serves, and the command does not go on at another, the act is not saved.
+**Limit.** If that node dies before lane 0 serves, and the command does not go on at another, the act was not saved. That was [fixed later](a-declaration-died-with-its-node.md).

@@ -11,9 +11,10 @@ check out the commit beside one, and then `git apply` it.
 | [inlane.patch](inlane.patch) | Three copies with one feed and one report a beat, as a program of its own. It won, and the product follows it. Run it with `go run ./journal/experiments/inlane -dir DIR`. | `09fbddb7` | [one-feed](../one-feed.md) |
 | [placements.patch](placements.patch) | Workers beside replicas, callers in their service's lane, and a split job in few lanes, with counters of frames by type. Its package `try` lists the switches. | `811417a5` | [separate-machines](../separate-machines.md#what-lost) |
 | [punctual-rounds.patch](punctual-rounds.patch) | Kernel timers for short waits, and one account for each round of shards | `4a350484` | [one-feed](../one-feed.md#what-lost) |
-| [beat-by-load.patch](beat-by-load.patch) | A beat that jitter cannot lengthen past 1 ms | `2ce8d186` | [who-leads](../who-leads.md#the-beat-which-stays) |
+| [beat-by-load.patch](beat-by-load.patch) | A beat that jitter cannot lengthen past 1 ms | `2ce8d186` | [who-leads](../who-leads.md#the-beat-which-stayed-at-first) |
 | [moving-leads.py](moving-leads.py) | No design, but a timer of routes while a lead moves or its holder dies | Either binary | [who-leads](../who-leads.md#measured) |
 | [route-probe.patch](route-probe.patch) | A probe that times each stage of a route, with a switch for each variant | `811417a5` | [where-routes-wait](../where-routes-wait.md) |
+| [knobs-by-phase.patch](knobs-by-phase.patch) | Draws a dozen settings anew each half second, and matches slow routes with collections. `x/drive.py` runs it. | `14623fcc` | [room-for-garbage](../room-for-garbage.md) |
 | [decisions-last.patch](decisions-last.patch) | Routes pass the cells that have only decisions to take | `17b0f74a` | [where-routes-wait](../where-routes-wait.md#what-lost) |
 | [whole-heap-in-huge-pages.patch](whole-heap-in-huge-pages.patch) | Huge pages for the whole heap of a worker or a replay | The commit that added it | [prefetching](../prefetching.md) |
 | [lockstep/](lockstep) | Calvin's lockstep against arrival stamps, in virtual time. Run it with `go run ./journal/experiments/lockstep shared`. | The present code | [stamps-or-lockstep](../stamps-or-lockstep.md) |
@@ -34,6 +35,11 @@ check out the commit beside one, and then `git apply` it.
 | [forks-by-recovery.patch](forks-by-recovery.patch) | Ordering an archive's forks by their recoveries' numbers. Run `buf generate` after it. | `3275a4b3` | [its bug](../bugs/a-repeated-recovery-ends-the-archive.md) |
 | [recall-outside-the-heap.patch](recall-outside-the-heap.patch) | Reading a spilled part back through memory that is returned at once | `3e946525` | [its bug](../bugs/a-worker-ran-out-of-address-space.md) |
 | [leeway-after-a-pause.patch](leeway-after-a-pause.patch) | Following fresh clock samples at once after a leader has started from old ones | The commit that added it | [its bug](../bugs/logical-time-lags-after-a-paused-start.md) |
+| [callee-ahead.patch](callee-ahead.patch) | Stamping a crossing before its cause is committed. The calm path only. | The commit that added it | [shortcuts](../shortcuts.md) |
+| [callee-ahead-by-shortcut.patch](callee-ahead-by-shortcut.patch) | The same, straight from the workers | The commit that added it | [shortcuts](../shortcuts.md) |
+| [gathered-leads.patch](gathered-leads.patch) | One node leads all distant lanes that it can | The commit that added it | [shortcuts](../shortcuts.md) |
+| [call-times.py](call-times.py) | No design, but one line for each report of a benchmark | Either binary | [shortcuts](../shortcuts.md) |
+| [late-followers.patch](late-followers.patch) | Two followers of four get their entries every 3 ms | `f762bb03` | [paying-for-messages](../paying-for-messages.md) |
 | [committed-entries-only.patch](committed-entries-only.patch) | Feeding copies only what is committed | `6a80dbba` | [fence](../fence.md) |
 | [notice-for-every-booking.patch](notice-for-every-booking.patch) | Giving every new movable window 260 ms of notice | `34d71784` | [its bug](../bugs/the-benchmark-misses-a-lost-window.md) |
 
@@ -57,8 +63,20 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [ported-upgrade-case.patch](ported-upgrade-case.patch) applies to the outside case of an upgrade, which followed the manual's full stop. It now rolls forward, back and forward, and finalizes. It also fails on any fault, wrong answer or wait of a second. The agent stays on the old release.
 
+[ported-sixth-release-cases.patch](ported-sixth-release-cases.patch) applies to six outside cases, after the patches for helpers and flag files. [upgrade-by-hand.py](upgrade-by-hand.py) upgrades a running cluster of any release ([fixed-cases](../fixed-cases.md)).
+
 [ported-checker.patch](ported-checker.patch) applies to the outside checker and to the case of a long record. It allows for the refund of a late release and for an outcome that died with its agent, and gives the case time ([checker-failures](../checker-failures.md)).
 
 [upgrade-checker.patch](upgrade-checker.patch) applies to the outside checker after [ported-checker.patch](ported-checker.patch). It adds scenarios in which two releases run side by side until `finalize`, and gives scripts a folder of their own ([promise-check-9](../promise-check-9.md)).
 
 [standby-checker.patch](standby-checker.patch) applies after that one. It adds scenarios for drains and standbys, outlasts the longer silence, and takes the scripts' own folder away again ([promise-check-10](../promise-check-10.md)).
+
+[distance-checker.patch](distance-checker.patch) applies after that one. It adds scenarios for long round trips, late workers, added lanes and bookings through a loss, and lengthens three more faults ([promise-check-11](../promise-check-11.md)).
+
+[short-faults-checker.patch](short-faults-checker.patch) applies after that one. It also runs those three faults at their earlier length ([promise-check-12](../promise-check-12.md)).
+
+[ceilings-for-floods.patch](ceilings-for-floods.patch) slows parts that their own outputs hold back. It [did not end a flood](../bugs/a-flood-outran-a-lanes-return.md).
+
+[admission-goals.patch](admission-goals.patch) sets the goals of admission from environment variables. [None helped](../one-admission-rule.md#other-goals).
+
+[joined-watch-updates.patch](joined-watch-updates.patch) sends a watcher that is behind many epochs in one response. It [showed no sure gain](../at-the-limits.md#a-surges-ends-are-reported-late).

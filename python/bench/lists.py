@@ -62,7 +62,7 @@ def a_list(shape: str, scale: float, with_aer: bool) -> None:
     assert [sum(each.values()) for each in ours] == [SHOTS] * len(circuits)
     said = f"{shape} {len(circuits)}: {seconds:.2f} s"
     if with_aer:
-        from qiskit_aer import AerSimulator, primitives  # type: ignore[import-untyped]
+        from qiskit_aer import AerSimulator, primitives
 
         theirs, their_seconds = timed(lambda: counts_of(shape, circuits, AerSimulator(), primitives.SamplerV2()))
         ones = [[sum(n for bits, n in each.items() if bits[-1] == "1") for each in both] for both in (ours, theirs)]

@@ -11,8 +11,8 @@ import sympy
 from qiskit import QuantumCircuit
 from qiskit.circuit.library import efficient_su2
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_pauli_list
-from qiskit_aer import AerSimulator  # type: ignore[import-untyped]
-from qiskit_aer.noise import NoiseModel, depolarizing_error  # type: ignore[import-untyped]
+from qiskit_aer import AerSimulator
+from qiskit_aer.noise import NoiseModel, depolarizing_error
 
 import reprise
 import reprise.cirq

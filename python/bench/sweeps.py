@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 from qiskit.circuit.library import efficient_su2, z_feature_map
-from qiskit_aer import noise, primitives  # type: ignore[import-untyped]
+from qiskit_aer import noise, primitives
 
 from reprise.qiskit import Estimator, Sampler, get_backend
 

@@ -62,7 +62,9 @@ def nothing_verified(client: reprise.Client) -> Iterator[None]:
 
 
 class Cluster:
-    def __init__(self, binary: Path, folder: Path, runners: int = 0, archive: str = "", settings: str = "") -> None:
+    def __init__(
+        self, binary: Path, folder: Path, runners: int = 0, archive: str = "", settings: str = "", aer: bool = False
+    ) -> None:
         self.binary, self.folder = binary, folder
         self.config_path = folder / "client.json"
         self.environment = os.environ | {
@@ -71,7 +73,8 @@ class Cluster:
         }
         # `up` founds the cluster on free ports. Its nodes then become our children, which end with us.
         try:
-            self.cli("up", "--dir", folder, "--detach", "--runners", runners, *(["--archive", archive] * bool(archive)))
+            flags = ["--archive", archive] * bool(archive) + [f"--aer={sys.executable}"] * aer
+            self.cli("up", "--dir", folder, "--detach", "--runners", runners, *flags)
             # Other clusters pass over a port whose UDP twin is held, and so cannot take that of a node which is down.
             self._claims = []
             for port in set(re.findall(r"127\.0\.0\.1:(\d+)", (folder / "reprise.toml").read_text(encoding="utf-8"))):
@@ -86,7 +89,7 @@ class Cluster:
         self.config = reprise.Config.load(self.config_path)
         self.operator = reprise.connect(self.config)
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.start(*NODES)
+        self.start(*NODES, *["agent-3"] * aer)
 
     def cli(self, *arguments: object, **environment: str) -> str:
         command = [self.binary, *map(str, arguments)]
@@ -98,7 +101,7 @@ class Cluster:
         return json.loads(self.cli(*arguments, "--json", **environment))
 
     def zone(self, node: str) -> str:
-        return ("UTC", "Pacific/Chatham", "America/Los_Angeles")[NODES.index(node) % 3]
+        return ("UTC", "Pacific/Chatham", "America/Los_Angeles")[[*NODES, "agent-3"].index(node) % 3]
 
     def start(self, *nodes: str, accept_loss: bool = False) -> None:
         for node in nodes:
@@ -189,7 +192,7 @@ class Cluster:
 
     def stop(self) -> None:
         self.operator.close()
-        self._kill(NODES)
+        self._kill(self._processes)
         for claim in self._claims:
             claim.close()
 

@@ -1,11 +1,13 @@
 """Providers that the tests start as processes: python providers.py KIND NODE CLUSTER FOLDER.
 
 Their devices log each run to FOLDER/runs, wait while FOLDER/hold exists, and are broken while FOLDER/broken does.
+The first run that finds FOLDER/pause renames it to paused-PID, and stops its process.
 """
 
 import ctypes
 import fcntl
 import math
+import os
 import re
 import signal
 import sys
@@ -24,6 +26,9 @@ late, bystanders = [], []
 def count(name):
     with (folder / "runs").open("a") as runs:
         print(name, file=runs)
+    if (folder / "pause").exists():
+        (folder / "pause").rename(folder / f"paused-{os.getpid()}")
+        signal.raise_signal(signal.SIGSTOP)
     while (folder / "hold").exists():
         time.sleep(0.005)
 
@@ -299,7 +304,9 @@ def backends():
 
 
 if kind == "dial":
-    provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster)
+    provider.serve([Dial("dial", 1, "analog", streams=True)], node, cluster, stops_within=5)
+elif kind == "unsaid":
+    provider.serve([Dial("dial", 1, "analog")], node, cluster)
 elif kind == "spare":
     provider.serve([Dial("dial", 1, "analog")], node, cluster, standby=True)
 elif kind == "wandering":
@@ -307,7 +314,7 @@ elif kind == "wandering":
 elif kind == "pair":
     provider.serve([Heralded(name, 1) for name in "ab"], node, cluster)
 elif kind == "tally":
-    provider.serve([tally()], node, cluster)
+    provider.serve([tally()], node, cluster, stops_within=5)
 elif kind == "vendor":
     from vendor import Chip
 
@@ -319,11 +326,11 @@ elif kind == "service":
 
     from reprise.qiskit.agent import serve
 
-    serve({"chip": Service(count, folder)}, node, cluster)
+    serve({"chip": Service(count, folder)}, node, cluster, stops_within=5)
 elif kind == "odd":
     ones = [Ones(name, 1) for name in ("counts", "rich", "sifted", "mute", "live", "half", "choosy")]
     others = [Scripted("scripted", 1, "analog"), Speller("speller", 10), Forwarder("forwarder", 1)]
     others += [Heralded(name, 1, streams=name != "heralded") for name in ("heralded", "numbered", "unnumbered")]
-    provider.serve(others + ones, node, cluster)
+    provider.serve(others + ones, node, cluster, stops_within=5)
 else:
-    provider.serve(backends(), node, cluster)
+    provider.serve(backends(), node, cluster, stops_within=5)

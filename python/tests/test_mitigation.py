@@ -240,7 +240,7 @@ def test_options_that_cannot_be_honoured_are_refused_before_any_job(client):
         "resilience_level cannot be 3": {"resilience_level": 3},
         "no option 'resilience_levl'": {"resilience_levl": 1},
         "default_shots cannot be 0.5": {"default_shots": 0.5},
-        "PadDynamicalDecoupling": {"dynamical_decoupling": {"enable": True}},
+        "sequence_type cannot be 'UR6'": {"dynamical_decoupling": {"sequence_type": "UR6"}},
         "pec_mitigation cannot be True": {"resilience": {"pec_mitigation": True}},
         "amplifier cannot be 'pea'": zne(amplifier="pea"),
         "extrapolator cannot be 'double_exponential'": zne(extrapolator="double_exponential"),
@@ -257,6 +257,6 @@ def test_options_that_cannot_be_honoured_are_refused_before_any_job(client):
         Estimator(get_backend(client=client, move=True), {"resilience_level": 1}).run([pub])
     with pytest.raises(UserWarning, match="no effect without zne_mitigation"):
         Estimator(backend, {"resilience": {"zne": {"extrapolator": "linear"}}}).run([pub])
-    with pytest.raises(QiskitError, match="enable_gates cannot be True"):
-        Sampler(mode=backend).options.twirling.enable_gates = True
+    with pytest.raises(QiskitError, match="meas_type cannot be 'kerneled'"):
+        Sampler(mode=backend).options.execution.meas_type = "kerneled"
     assert not list(client.jobs())

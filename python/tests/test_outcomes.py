@@ -82,6 +82,20 @@ def test_a_piece_that_loses_its_outcome_is_taken_again(run, stalls):
     assert [shot["piece"] for shot in outcome.shots] == outcome.value["samples"]
 
 
+@pytest.mark.known_bug("no rule to join")
+def test_so_is_one_in_a_booking(client, odd):  # noqa: F811
+    with client.book("odd/scripted", 60) as booking:
+        batch = booking.submit([{"stalls": {"1": 100}}], shots=200, stream=True)
+        eventually(lambda: len(list(booking.job.records("delivery"))) > 100)
+        odd.cluster.operator.admin.fail("odd/scripted", seconds=1)
+        assert batch.result(60)[0].error is None
+
+
+@pytest.mark.known_bug("no rule to join|nothing says how many")
+def test_a_command_outlasts_two_cuts_before_its_first_outcome(run):
+    assert run("scripted", {"stalls": {"2": 100, "3": 100}}, MANY, stream=True).error is None
+
+
 @pytest.mark.parametrize("shot", [{"bits": "1"}, {"volts": 1}])
 def test_an_outcome_of_one_piece_is_as_its_device_gave_it(run, shot):
     assert run("scripted", {"shot": shot, "once": {"counts": {"up": 2}}}, 2, stream=True).counts == {"up": 2}

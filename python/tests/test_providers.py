@@ -410,6 +410,23 @@ def test_a_job_whose_state_cannot_be_read_ends_with_its_result():
     assert _awaited(job, command) == "its result"
 
 
+@pytest.mark.known_bug("it keeps its device")
+def test_so_does_one_that_gives_no_result_either():
+    over, command = threading.Event(), SimpleNamespace(id="1.0.1", abandoned=threading.Event())
+    command.abandoned.set()
+
+    def answer():
+        if not over.is_set():
+            raise ConnectionError
+        return True
+
+    job = SimpleNamespace(in_final_state=answer, result=answer, cancel=answer)
+    (waiting := threading.Thread(target=_awaited, args=(job, command), daemon=True)).start()
+    waiting.join(2)
+    is_waiting, _ = waiting.is_alive(), over.set()
+    assert not is_waiting, "it keeps its device"
+
+
 DIALECTS = [
     "qubit[3] q; bit[3] c; h q[0]; cnot q[0], q[1]; gpi2(0.3) q[2]; ms(0.1, 0.2, 0.9) q[1], q[2]; c = measure q;",
     'OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; creg a[1]; creg b[1]; U1q(1, 2) q[0]; ZZ q[0], q[1]; h q[1];'
@@ -583,18 +600,16 @@ def test_a_command_is_not_blamed_for_its_providers_pause(client, dial, begun, ag
 
 
 def test_a_command_is_not_blamed_for_a_pause_of_its_isolated_process(client, lab):
+    with client.session("lab/aer", 60) as first:  # The process's first run is slow.
+        first.run(FLIP, shots=1, timeout=60)
     with client.session("lab/aer", 2) as session:
-        before = len(lab.runs())
-        with lab.being("hold"):
-            batch = session.submit([FLIP], shots=1)
-            eventually(lambda: len(lab.runs()) > before)
-            workers = [each for keeper in psutil.Process(lab.process.pid).children() for each in keeper.children()]
-            for worker in workers:
-                worker.suspend()
+        (lab.folder / "pause").touch()
+        batch = session.submit([FLIP], shots=1)
+        paused = eventually(lambda: next(lab.folder.glob("paused-*"), None))
         time.sleep(2.5)
-        for worker in workers:
-            with suppress(psutil.NoSuchProcess):
-                worker.resume()
+        with suppress(ProcessLookupError):
+            os.kill(int(paused.name.removeprefix("paused-")), signal.SIGCONT)
+        paused.unlink()
         assert batch.result(60)[0].error is None
 
 

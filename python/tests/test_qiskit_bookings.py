@@ -165,9 +165,9 @@ def test_circuits_that_outlast_a_booking_of_any_device_stay_on_their_backends(cl
     if earlier_release:  # Its program knows no rule that names a device, and keeps none.
         booking_rules = reprise.client.booking_rules
         monkeypatch.setattr(reprise.client, "booking_rules", lambda *given: booking_rules(*given) | {"move": True})
-        messages = reprise.session._messages
+        messages = reprise.session.to_messages
         monkeypatch.setattr(
-            reprise.session, "_messages", lambda each, rules: messages(each, {"stream": False, "then": rules["then"]})
+            reprise.session, "to_messages", lambda each, rules: messages(each, {"stream": False, "then": rules["then"]})
         )
     with client.book("quantum", 2) as booking:
         device = booking.hold().device

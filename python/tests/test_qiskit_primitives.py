@@ -5,9 +5,10 @@ import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Parameter
 from qiskit.exceptions import QiskitError
-from qiskit.primitives import StatevectorEstimator, StatevectorSampler
+from qiskit.primitives import BackendEstimatorV2, StatevectorEstimator, StatevectorSampler
 from qiskit.providers import JobError, JobStatus
 from qiskit.quantum_info import SparsePauliOp
+from qiskit_aer import AerSimulator
 
 from reprise.qiskit import Estimator, Sampler, get_backend
 
@@ -87,3 +88,14 @@ def test_a_primitives_failures_are_named(backend):
 def test_shots_that_all_agree_have_an_error_bar(backend):
     (result,) = Estimator(backend).run([(QuantumCircuit(2), {"ZI": 3, "IZ": 0.5}, [], 0.25)]).result(60)
     assert result.metadata["shots"] == 16 and result.data.stds >= 2 * 3 / 16
+
+
+def test_final_measurements_collapse_the_state_as_in_qiskits_own_estimator_and_are_warned_of(backend):
+    pair = QuantumCircuit(2)
+    pair.h(0)
+    pair.cx(0, 1)
+    pubs = [(pair.measure_all(inplace=False), ["XX", "ZZ", "ZI"])]
+    with pytest.warns(UserWarning, match="ends with measurements"):
+        (ours,) = Estimator(backend).run(pubs, precision=0.01).result(60)
+    (theirs,) = BackendEstimatorV2(backend=AerSimulator()).run(pubs, precision=0.01).result()
+    assert ours.data.evs == pytest.approx(theirs.data.evs, abs=0.08)

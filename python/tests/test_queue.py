@@ -193,7 +193,7 @@ def test_a_session_fills_a_gap_until_a_command_is_too_long_for_it(client, other,
                 assert session.run(BELL, shots=1, timeout=60).ok
                 batch = session.submit([BELL], shots=20_000)
                 eventually(lambda: (place := session.job.status().queue) and datetime.now(UTC) - place.since > SECOND)
-                assert len(events(session.job, "booked")) == 1
+                assert len(eventually(lambda: events(session.job, "booked"))) == 1
             whole = eventually(lambda: events(session.job, "booked")[1:])[0]
             assert whole["end"] - whole["start"] == pytest.approx(600)
             batch.cancel()

@@ -4,6 +4,7 @@ import time
 from itertools import count
 
 import pytest
+from cluster import eventually
 
 import reprise
 from reprise._listener import Listener
@@ -199,8 +200,9 @@ def main(args):
         connection.close()
         time.sleep(1.2)  # Nodes are sent no large reply once nobody listens there.
         service.send(None)
-        service.wait(20)
-        time.sleep(0.3)
+        ended = service.wait(20).end_epoch
+        # A service outlives its callers, so one that has ended waits only for the replies that are verified.
+        eventually(lambda: int(client._transport.call("GetCluster", {})["verifiedEpoch"]) >= ended)
         assert [connection.receive(20).value[0] for _ in range(6)] == list(range(6))
         with pytest.raises(reprise.JobEnded):
             connection.receive(20)

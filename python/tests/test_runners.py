@@ -310,7 +310,7 @@ def test_a_runner_that_is_removed_hands_its_script_to_another(grid, submit):
         job = submit(COUNTING, 50, env="pair")
         eventually(job.output)
         grid.cli("cluster", "remove", first.name, "--dir", grid.folder)
-        eventually(lambda: job.status().state == "interrupted" and "a runner" in job.status().waiting_for)
+        eventually(lambda: (status := job.status()).state == "interrupted" and "a runner" in status.waiting_for)
         with another_runner(grid, flag):
             job.result(PATIENCE_S)
     assert job.output().split() == [str(i) for i in range(50)]
@@ -503,6 +503,9 @@ def test_a_map_outside_a_sandbox_gets_no_helpers_unasked(grid, runner, tmp_path)
     (tmp_path / "alone.py").write_text("import reprise\nprint(reprise.map(abs, [-1, -2]))")
     done = subprocess.run([grid.binary, "run", "alone.py"], cwd=tmp_path, env=grid.environment, capture_output=True)
     assert done.stdout == b"[1, 2]\n" and b"gets no helpers, as compiled code" in done.stderr
+    job = done.stderr.split(b"--resume ")[1].split(b"`")[0]
+    again = subprocess.run([grid.binary, "rerun", job], cwd=tmp_path, env=grid.environment, capture_output=True)
+    assert again.stdout == done.stdout and b"helpers" not in again.stderr
 
 
 def test_an_item_of_any_length_reaches_its_script(grid, submit, tmp_path):
@@ -512,11 +515,11 @@ def test_an_item_of_any_length_reaches_its_script(grid, submit, tmp_path):
     assert array.results(timeout=PATIENCE_S) == texts
 
 
-@pytest.mark.parametrize(("verb", "name"), [("run", "a.ipynb"), ("submit", "a.ipynb"), ("submit", "a")])
-def test_a_notebook_is_refused(grid, tmp_path, verb, name):
+@pytest.mark.parametrize(("verb", "name"), [("run", "a.py"), ("submit", "a.py"), ("submit", "a")])
+def test_a_notebook_under_another_name_is_refused(grid, tmp_path, verb, name):
     (tmp_path / name).write_text(json.dumps({"cells": [], "metadata": {}, "nbformat": 4}))
     done = subprocess.run([grid.binary, verb, name], cwd=tmp_path, env=grid.environment, capture_output=True)
-    assert (done.returncode, done.stdout) == (1, b"") and b"nbconvert" in done.stderr
+    assert (done.returncode, done.stdout) == (1, b"") and b"ends in .ipynb" in done.stderr
 
 
 POINT = """

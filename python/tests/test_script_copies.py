@@ -207,6 +207,14 @@ def test_a_resume_can_rename_its_own_folder(scripts):
     scripts.to_the_end(HEAD + "add(1), stop(), os.rename(os.getcwd(), notes / 'done')")
 
 
+@pytest.mark.known_bug("its other name")
+def test_a_file_that_a_resume_rewrites_keeps_its_links_outside_the_folder(scripts):
+    (scripts.folder / "rows").touch()
+    (scripts.notes / "same").hardlink_to(scripts.folder / "rows")
+    scripts.to_the_end(HEAD + "add(1), stop(), P('rows').write_text('new')")
+    assert (scripts.notes / "same").read_text() == "new", "its other name has the old content"
+
+
 @pytest.mark.known_bug("1 other link")
 def test_a_large_file_has_one_name_in_a_resume(scripts):
     with (scripts.folder / "large").open("wb") as large:
@@ -271,3 +279,59 @@ def test_another_machine_may_have_other_notes_and_credentials(scripts, tmp_path)
     for name in "README", ".env", "other":
         (moved / name).write_text("2")
     assert scripts.resume(first.job, moved).lines == ["2"] and (moved / "README").read_text() == "2"
+
+
+def begun_without_a_baseline(scripts, tmp_path, source, why):
+    if why == "a full cache":
+        (jobs := tmp_path / "full" / "reprise" / "jobs").parent.mkdir(parents=True)
+        jobs.touch()
+        scripts._environment["XDG_CACHE_HOME"] = str(tmp_path / "full")
+    return scripts.run(HEAD + source, *["--in-place"] * (why == "--in-place"))
+
+
+@pytest.mark.parametrize(
+    ("why", "way", "has_mounts"),
+    [
+        ("--in-place", "add(1)", True),
+        ("--in-place", "add(1)", False),
+        ("a full cache", "os.system('echo 1 >> rows')", True),
+    ],
+)
+def test_a_moved_folder_is_not_changed_twice_though_the_job_began_without_a_baseline(
+    scripts, tmp_path, why, way, has_mounts
+):
+    (scripts.folder / "data").write_text("2")
+    first = begun_without_a_baseline(scripts, tmp_path, f"{way}, stop(), add(open('data').read())", why)
+    if not has_mounts:
+        scripts._environment = without_mounts(scripts._environment, tmp_path)
+    moved = on_another_machine(scripts, tmp_path)
+    for _ in range(2):
+        assert "the script changes rows in" in scripts.resume(first.job, moved).report["error"]
+    scripts._environment["XDG_CACHE_HOME"] = str(tmp_path / "a third machine's")
+    moved = moved.rename(tmp_path / "moved again")
+    assert "the script changes rows in" in scripts.resume(first.job, moved).report["error"]
+    assert (moved / "rows").read_text() == "1\n"
+    (moved / "rows").unlink()
+    last = scripts.resume(first.job, moved)
+    assert last.state == "succeeded" and "found or wrote data." in last.stderr
+    assert (moved / "rows").read_text() == "1\n2\n"
+
+
+def test_what_a_start_in_place_has_changed_is_not_taken_as_put_back(scripts, tmp_path):
+    first = begun_without_a_baseline(scripts, tmp_path, "add(1), stop(), stop('twice')", "--in-place")
+    moved = on_another_machine(scripts, tmp_path)
+    assert "the script changes rows in" in scripts.resume(first.job, moved).report["error"]
+    assert "signal 9" in scripts.resume(first.job, moved, in_place=True).report["error"]
+    assert "--in-place" in scripts.resume(first.job, moved).report["error"]
+
+
+def test_a_user_can_put_back_a_file_that_the_record_cannot_vouch_for(scripts, tmp_path):
+    (scripts.folder / "count").write_text("0")
+    source = (
+        "P('count').write_text(str(int(open('count').read()) + 1)), stop(), reprise.emit('n', open('count').read())"
+    )
+    first = begun_without_a_baseline(scripts, tmp_path, source, "--in-place")
+    moved = on_another_machine(scripts, tmp_path)
+    assert "the script changes count in" in scripts.resume(first.job, moved).report["error"]
+    (moved / "count").write_text("0")
+    assert scripts.resume(first.job, moved).report["result"] == {"n": "1"} and (moved / "count").read_text() == "1"

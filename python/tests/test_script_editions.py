@@ -8,8 +8,11 @@ import sys
 
 import pytest
 from cluster import NODES, PATIENCE_S, ROOT, Cluster, Provider, Runner, eventually
+from qiskit import QuantumCircuit
 from releases import build, unpack
 from script_runs import PRELUDE, printed
+
+from reprise.qiskit import runtime
 
 LAST_RELEASE = "794c98bf"
 
@@ -48,6 +51,7 @@ attempt("unplaced", lambda: Estimator(anywhere, options).run([(flipped, "IIZ")])
 placed = transpile(flipped, chip, initial_layout=[0, 1, 2])
 attempt("dead", lambda: Estimator(chip, options | {"seed_estimator": 1}).run([(placed, "ZII")]).result()[0].data.evs)
 
+attempt("limit", lambda: Sampler(anywhere, {"max_execution_time": 9}).options.max_execution_time)
 attempt("emit", lambda: reprise.emit("keys", {1: 1, "1": 2}))
 attempt("objects", lambda: reprise.save("objects", [np.array([1, None])]))
 attempt("view", lambda: reprise.save("view", [memoryview(b"a")]))
@@ -89,7 +93,9 @@ def command(grid, tmp_path):
             (folder / "main.py").write_text(PRELUDE + CHANGED + ending)
         environment = grid.environment | {"NOTES": str(tmp_path), "XDG_CACHE_HOME": str(grid.folder)}
         line = [binary, *map(str, arguments), "--json"]
-        done = subprocess.run(line, cwd=folder, env=environment, capture_output=True, text=True, timeout=3 * PATIENCE_S)
+        done = subprocess.run(
+            line, cwd=folder, env=environment, input="", capture_output=True, text=True, timeout=3 * PATIENCE_S
+        )
         *lines, last = done.stdout.splitlines() or [done.stderr]
         return lines, json.loads(last) | {"stderr": done.stderr}
 
@@ -104,6 +110,7 @@ def test_what_the_last_release_recorded_resumes_reruns_and_continues(grid, binar
     lines, report = command(binary, "run", "--resume", job := report["job"], *python)
     assert (report["state"], lines) == ("succeeded", [*first, "True"]), report
     assert "circuit 'ring' was routed" in report["stderr"]
+    assert "max_execution_time is refused only because this job began under the last release" in report["stderr"]
     for release in binary, last_release:
         _, report = command(release, "rerun", job, *python)
         assert (report["state"], report.get("differs") or None) == ("succeeded", None), report
@@ -112,7 +119,47 @@ def test_what_the_last_release_recorded_resumes_reruns_and_continues(grid, binar
     assert all(each.borrowed_job for each in grid.operator.job(report["job"]).commands())
 
     latest, report = command(binary, "run", "main.py", *python, ending="")
-    assert [new == old for new, old in zip(latest, first, strict=True)] == [False] * 10 + [True], report
+    assert [new == old for new, old in zip(latest, first, strict=True)] == [False] * 11 + [True], report
+
+
+PASSES_A_BREAKPOINT = """
+import sys, time, types
+sys.modules["probe"] = probe = types.ModuleType("probe")
+probe.__file__ = "/site-packages/probe.py"
+exec(compile("def look():\\n    break" + "point()", probe.__file__, "exec"), vars(probe))
+@reprise.step
+def stamp(): return probe.look() or time.time()
+print(stamp(), flush=True)
+crash()
+print("done")
+"""
+
+
+def test_the_last_release_takes_a_step_that_has_passed_over_a_breakpoint(binary, last_release, command, tmp_path):
+    python = "--python", sys.executable
+    (tmp_path / "work/main.py").write_text(PRELUDE + PASSES_A_BREAKPOINT)
+    first, report = command(binary, "run", "main.py", *python)
+    assert "signal 9" in report["error"], report
+    lines, report = command(last_release, "run", "--resume", job := report["job"], *python)
+    assert (report["state"], lines) == ("succeeded", [*first, "done"]), report
+    lines, report = command(last_release, "rerun", job, *python)
+    assert (report["state"], report.get("differs") or None, lines) == ("succeeded", None, [*first, "done"]), report
+    _, report = command(binary, "rerun", job, "--pdb", *python)  # Only the step's entry says that it has a stop.
+    assert "runs again, for the debugger" in report["stderr"], report
+
+
+def check_that_time_is_kept(grid):
+    grid.operator.admin.tune("beta/q1", shot_s=0.001)
+    coin, backend = QuantumCircuit(1), runtime.QiskitRuntimeService(client=grid.operator).backend("beta/q1")
+    coin.measure_all()
+    short = runtime.SamplerV2(backend, {"max_execution_time": 30}).run([coin] * 3, shots=100)
+    assert len(short.result(PATIENCE_S)) == 3 and 0.2 < short.usage() < 30
+    with pytest.raises(runtime.RuntimeJobMaxTimeoutError):
+        runtime.SamplerV2(backend, {"max_execution_time": 0.5}).run([coin], shots=50_000).result(45)
+
+
+def test_a_jobs_time_is_kept_before_the_switch(grid):
+    check_that_time_is_kept(grid)
 
 
 def test_a_job_goes_back_to_the_last_releases_runner_until_the_switch(grid, binary, last_release, command):
@@ -132,3 +179,12 @@ def test_a_job_goes_back_to_the_last_releases_runner_until_the_switch(grid, bina
         eventually(lambda: subprocess.run(finalize, env=grid.environment, capture_output=True).returncode == 0)
         _, report = command(binary, "submit", "main.py", "--await-runner", ending="")
         assert "status True" in printed(grid.operator, report["job"])
+
+
+def test_a_jobs_time_is_kept_after_it_with_an_agent_of_the_last_release(grid, binary, last_release):
+    eventually(lambda: not subprocess.run([binary, "cluster", "finalize"], env=grid.environment).returncode)
+    grid.binary = last_release
+    with grid.killed("agent-2"):
+        pass
+    grid.binary = binary
+    check_that_time_is_kept(grid)

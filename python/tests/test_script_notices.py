@@ -73,6 +73,26 @@ def test_what_the_user_reads_beside_a_script_is_not_named(client, scripts):
     assert confirmed(client.job(finished(command).job)).warnings == ()
 
 
+def test_nor_is_what_another_program_only_opens_or_moves_during_a_step(client, scripts):
+    (scripts.folder / "old").mkdir()
+    for name in "journal", "old/pack":
+        (scripts.folder / name).write_text("1")
+    source = """
+        import time
+        @reprise.step
+        def wait():
+            (notes / "began").touch()
+            while not (notes / "go").exists(): time.sleep(0.05)
+        wait()
+    """
+    command = scripts.start(scripts.write(source))
+    eventually((scripts.notes / "began").exists)
+    (scripts.folder / "journal").open("r+").close()
+    (scripts.folder / "old").rename(scripts.folder / "older")
+    (scripts.notes / "go").touch()
+    assert confirmed(client.job(finished(command).job)).warnings == ()
+
+
 def test_inputs_modules_and_a_scripts_own_files_are_not_named(client, scripts):
     for name in "given.csv", "stale.csv", "unread.csv", "log.txt", "beside.py", "late.py":
         (scripts.folder / name).write_text("1")

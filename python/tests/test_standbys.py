@@ -6,8 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 from cluster import Cluster, Provider, eventually
+from qiskit.providers.basic_provider import BasicSimulator
 
 import reprise.provider
+from reprise.qiskit.agent import BackendDevice
 
 
 @pytest.fixture
@@ -53,9 +55,48 @@ def test_a_standby_leaves_a_device_alone_while_its_dead_holders_window_lasts(mac
     with grid.operator.session("spare/dial", 1) as session:
         batch = session.submit([{"step": 1}], shots=1)
         with pytest.raises(TimeoutError):
-            batch.result(8)  # Longer than a plain start would wait.
+            batch.result(8)
         session.cancel()
     assert standby.runs() == []
+
+
+def test_a_restart_leaves_a_device_alone_while_its_dead_agents_window_lasts(cluster, tmp_path):
+    grid = Cluster(cluster.binary, tmp_path)
+    (tmp_path / "provider").mkdir()
+    provider = Provider(grid, "unsaid", tmp_path / "provider")
+    try:
+        provider.await_up()
+        with provider.being("hold"), grid.operator.book("unsaid/dial", 600) as booking:
+            batch = booking.submit([{"step": 1}], shots=1)
+            eventually(provider.runs)
+            provider.agent().kill()
+            provider.process.wait(60)
+            provider.start()
+            assert batch.result(120)[0].error == "outcome_unknown"
+        with grid.operator.session("unsaid/dial", 1) as session:
+            batch = session.submit([{"step": 1}], shots=1)
+            with pytest.raises(TimeoutError):
+                batch.result(8)
+            session.cancel()
+        assert len(provider.runs()) == 1
+    finally:
+        provider.stop(), grid.stop()
+
+
+@pytest.mark.parametrize("kinds, said", [("s", True), ("sd", False), ("d", False)])
+def test_only_stock_simulators_say_by_themselves_that_they_stop(monkeypatch, kinds, said):
+    class Equipment(BasicSimulator):
+        pass
+
+    def started(command, **_):
+        raise InterruptedError(" ".join(command))
+
+    monkeypatch.setattr("shutil.which", lambda name: name)
+    monkeypatch.setattr("subprocess.Popen", started)
+    backends = {"s": BasicSimulator(), "d": Equipment()}
+    with pytest.raises(InterruptedError) as command:
+        reprise.provider.serve([BackendDevice(k, backends[k], isolated=False) for k in kinds], "agent-1")
+    assert ("--stops-within" in str(command.value)) == said
 
 
 def test_a_time_to_stop_must_be_positive():

@@ -92,6 +92,12 @@ print(ahead.job.id, booking.job.id, booking.submit([reprise.Command(BELL, shots=
 """
 
 
+def reservations_after_an_exchange(job: reprise.Job) -> list[dict]:
+    """Each read may lag, also behind an earlier one."""
+    log = [record.fields for record in job.records("reservation")]
+    return log if sum(each["kind"] == "granted" for each in log) > 1 else []
+
+
 def test_a_booking_that_moves_after_an_upgrade_does_not_grow(upgrade):
     client, (ahead, job, _) = upgrade(FIRST, THIRD, queued(20, 2100, 19_000))
     with client:
@@ -99,12 +105,12 @@ def test_a_booking_that_moves_after_an_upgrade_does_not_grow(upgrade):
         booking = client.attach(int(job))
         client.job(int(ahead)).cancel()
         eventually(lambda: len(events(booking.job, "booked")) > 1)
-        log = [record.fields for record in booking.job.records("reservation")]
+        log = eventually(lambda: reservations_after_an_exchange(booking.job))
         end = [each["end"] for each in log if each["kind"] == "moved"][-1]
         # After a stall a late window is exchanged unused. It is paid for only until the next one starts.
         released = {each["id"] for each in log if each["kind"] == "released"}
         unused = released - {command.reservation for command in booking.job.commands()}
-        *between, last = granted(booking.job)[1:]
+        *between, last = [each for each in log if each["kind"] == "granted"][1:]
         held = [each for each in between if each["id"] not in unused] + [last]
         assert all(each["end"] <= end for each in held), "the booking has grown"
 

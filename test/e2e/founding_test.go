@@ -46,7 +46,8 @@ func TestTheFirstWaitFoundsTheClusterAndClaimsTheNamesIssued(t *testing.T) {
 		}
 	}
 	u.ok("down")
-	u.ok("up", "--detach")
+	_, advice := u.run(0, "up", "--detach", "--lanes", "3") // No node would start if the file were given that number.
+	u.contains(advice, "`reprise cluster --help`")
 	u.contains(u.change("add-agent", "cirq"), "agent-5")
 	u.contains(u.change("add-worker"), "worker-6")
 }

@@ -3,15 +3,12 @@ package e2e
 import (
 	"io"
 	"net/http"
-	"net/url"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
-	"github.com/reprise-grid/reprise/internal/platform/ports"
 )
 
 // get returns the status 0 if the server cannot be reached.
@@ -34,34 +31,15 @@ func (u user) metricsAddresses() map[string]string {
 }
 
 func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
-	prometheus, err := exec.LookPath("prometheus")
-	if err != nil {
-		t.Skip("Prometheus is not installed: put prometheus on the PATH")
-	}
+	needPrometheus(t)
 	t.Parallel()
 	u := newOperator(t)
 	l := u.startLoad()
-	deploy := filepath.Join(examples, "../deploy")
 	u.write("nodes.json", u.ok("cluster", "targets"))
 	u.write("agents.json", `[{"targets": ["`+u.metricsAddresses()["agent-1"]+`"]}]`)
 	// Ten years' notice stands in for credentials that are about to expire.
-	u.write("alerts.yml", strings.Replace(u.read(filepath.Join(deploy, "alerts.yml")), "60 * 86400", "3660 * 86400", 1))
-	u.write("prometheus.yml", strings.NewReplacer("10s", "1s", "/var/lib/prometheus/reprise.json", "nodes.json, agents.json").
-		Replace(u.read(filepath.Join(deploy, "prometheus.yml"))))
-	free, err := ports.Free(1)
-	u.must(err)
-	server := exec.CommandContext(t.Context(), prometheus, "--web.listen-address", free[0], "--log.level", "error")
-	server.Dir, server.Stderr = u.dir, t.Output()
-	u.must(server.Start())
-	t.Cleanup(func() { _ = server.Wait() })
-	holds := func(queries ...string) {
-		for _, query := range queries {
-			u.eventually(query, func() bool {
-				status, body := get(free[0] + "/api/v1/query?query=" + url.QueryEscape(query))
-				return status == http.StatusOK && u.lastLine(body).number("data.result.#") > 0
-			})
-		}
-	}
+	p := u.startPrometheus("nodes.json, agents.json", func(rules string) string { return strings.Replace(rules, "60 * 86400", "3660 * 86400", 1) })
+	holds := p.holds
 
 	holds(`sum(up) == 8 and sum(reprise_ready) == 8 and count(count by (role) (reprise_node_info)) == 4`, `reprise_runner_scripts == 0`,
 		`sum(reprise_replica_leader) == 3 and sum(reprise_lane_replica_healthy) == 9`,
@@ -69,7 +47,7 @@ func TestPrometheusScrapesEveryRoleAndRaisesAlerts(t *testing.T) {
 		`delta(reprise_verified_epoch[5s]) > 0`, `rate(reprise_lane_inputs_total[5s]) > 0`,
 		`histogram_quantile(0.99, rate(reprise_stage_seconds_bucket{stage="commit"}[5s])) > 0`, `count(reprise_stage_seconds_sum{stage="log"} > 0) == 3`,
 		`reprise_api_calls_total{method="Send", code="ok"} > 0`, `count(process_cpu_seconds_total) == 8`)
-	if _, body := get(free[0] + "/api/v1/rules"); strings.Contains(body, `"health":"err"`) {
+	if _, body := get(p.address + "/api/v1/rules"); strings.Contains(body, `"health":"err"`) {
 		t.Errorf("a rule fails: %s", body)
 	}
 	l.verify()

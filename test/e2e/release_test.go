@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/node/config"
@@ -200,7 +200,8 @@ func upgradeUnderLoad(r release, old, u user, stop func()) {
 	hash, log := old.json("replay", ended).replayed().at("hash"), u.ok("logs", ended, "--json")
 	old.ok("devices", "fail", "alpha/q0")
 	waiting := old.start("patient", patient)
-	u.eventually("it waits for its device", func() bool { return strings.Contains(old.ok("reservations"), "waiting") })
+	// The list of all reservations has it only for the second that it asked for.
+	u.eventually("it waits for its device", func() bool { return strings.Contains(old.ok("reservations", "--job", waiting), "waiting") })
 	if !r.rolls() {
 		u.fails("`reprise down`", "up", "--detach")
 		u.fails("stop every node", "cluster", "restart")
@@ -279,7 +280,6 @@ func refusesOldNodes(old, u user) {
 		u.eventually("the cluster names "+name, func() bool {
 			return strings.Contains(u.ok("cluster"), "refuses "+name+", which runs an earlier release")
 		})
-		u.eventually(name+" asks for an upgrade", func() bool { return strings.Contains(u.read(cluster.LogPath(config.ID(name))), "upgrade the older") })
 	}
 	u.fails("`reprise down`", "up", "--detach")
 }

@@ -52,6 +52,17 @@ func TestScriptsThatWriteFilesResumeAcrossTheLastRelease(t *testing.T) {
 	in(upgraded, "new").json("run", "--resume", job).is("result", solved)
 	in(upgraded, "in place").json("run", "--in-place", "--resume", begin(in(old, "in place"), "a", "solve")).is("result", solved)
 
+	for _, way := range []string{`print(1, file=open("log", "a"), flush=True)`, `os.system("echo 1 >> log")`} {
+		first := in(old, fmt.Sprint("first ", len(way)))
+		first.write("main.py", "import os\n"+way+changesFiles)
+		job, moved := begin(first, "w"), in(upgraded, fmt.Sprint("moved ", len(way)))
+		moved.write("main.py", "import os\n"+way+changesFiles)
+		moved.write("log", "1\n")
+		moved.write("note", "")
+		moved.fails("the script changes log in", "run", "--resume", job)
+		in(upgraded, fmt.Sprint("mended ", len(way))).json("run", "--resume", job).is("result", "['2'] True False")
+	}
+
 	in(old, "back").json("run", "--resume", begin(in(upgraded, "back"), "a")).is("result", appended)
 	job = begin(in(upgraded, "first"), "a", "solve")
 	in(old, "second").json("run", "--resume", job).is("result", solved)

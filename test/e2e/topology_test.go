@@ -127,8 +127,11 @@ func TestEveryJournalNodeIsReplacedUnderLoad(t *testing.T) {
 
 	// The second has lost its disk for good.
 	u.must(u.cluster().Kill(config.ID("journal-2")))
-	u.contains(u.ok("cluster"), "journal-2 is down")
+	if shown := u.ok("cluster"); !strings.Contains(shown, "journal-2 does not answer") { // That is all, while a lane counts it as healthy.
+		u.contains(shown, "journal-2 is down")
+	}
 	u.fails("journal-2", "cluster", "may-stop", "journal-3", "--timeout", "3s")
+	u.eventually("it is called down", func() bool { return strings.Contains(u.ok("cluster"), "journal-2 is down") })
 	u.change("replace", "journal-2")
 
 	// The third gives up a lane and takes it back, as a founder with an empty log, before it goes.

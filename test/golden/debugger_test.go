@@ -7,8 +7,8 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
 	"github.com/reprise-grid/reprise/internal/history/records"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
 )
 
 // The fixture has every kind of cause, on both sides of checkpoints.

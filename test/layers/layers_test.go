@@ -1,6 +1,7 @@
 package layers
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -16,14 +17,14 @@ const module = "github.com/reprise-grid/reprise/"
 var mayImport = map[string][]string{
 	"core":     {},
 	"platform": {"core"},
-	"history":  {"core", "platform", "journal", "replay"},
-	"replay":   {"core", "platform/contain", "platform/pki", "platform/slack", "history", "script/record", "cli/format", "cli/operator"},
+	"history":  {"core", "platform", "journal", "replay", "script/record"},
+	"replay":   {"core", "platform/contain", "platform/format", "platform/pki", "platform/slack", "journal/history", "script/record"},
 	"journal":  {"core", "platform"},
-	"exec":     {"core", "platform", "history", "journal"},
+	"exec":     {"core", "platform", "history/cache", "journal"},
 	"device":   {"core", "platform", "journal/producer", "journal/replies"},
-	"api":      {"core", "platform", "history", "journal", "replay", "script/record", "cli/format"},
-	"node":     {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "script/runner", "cli/operator"},
-	"lab":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "cli/operator"},
+	"api":      {"core", "platform", "history", "journal", "replay", "script/record"},
+	"node":     {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "script/runner", "script/packages"},
+	"lab":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node"},
 	"cli":      {"core", "platform", "history", "journal", "replay", "exec", "device", "api", "node", "lab", "script"},
 	"script":   {"core/hosting", "platform"},
 }
@@ -55,9 +56,36 @@ func TestLayersImportOnlyWhatTheyMay(t *testing.T) {
 }
 
 func TestAWrongImportIsFound(t *testing.T) {
-	for _, wrong := range [][2]string{{"core/cell", "platform/disk"}, {"api/web", "cli/commands"}, {"node", "lab/sim"}, {"stray", "core/vm"}} {
+	for _, wrong := range [][2]string{{"core/cell", "platform/disk"}, {"api/web", "cli/commands"}, {"node", "lab/sim"}, {"replay", "history/records"}, {"stray", "core/vm"}} {
 		if allowed(wrong[0], wrong[1]) {
 			t.Errorf("%s may import %s", wrong[0], wrong[1])
 		}
+	}
+}
+
+// circled returns the layers that are on a circle, or that depend on one.
+func circled(mayImport map[string][]string) []string {
+	left := maps.Clone(mayImport)
+	isLeft := func(folder string) bool {
+		layer, _, _ := strings.Cut(folder, "/")
+		_, is := left[layer]
+		return is
+	}
+	for range mayImport {
+		maps.DeleteFunc(left, func(_ string, others []string) bool { return !slices.ContainsFunc(others, isLeft) })
+	}
+	return slices.Sorted(maps.Keys(left))
+}
+
+func TestLayersFormNoCircle(t *testing.T) {
+	if layers := circled(mayImport); len(layers) > 0 {
+		t.Errorf("there is a circle among %v", layers)
+	}
+}
+
+func TestACircleIsFound(t *testing.T) {
+	got := circled(map[string][]string{"core": {}, "api": {"core", "cli/format"}, "node": {"api"}, "cli": {"node"}})
+	if want := []string{"api", "cli", "node"}; !slices.Equal(got, want) {
+		t.Errorf("found %v, want %v", got, want)
 	}
 }

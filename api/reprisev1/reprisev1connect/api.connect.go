@@ -52,6 +52,9 @@ const (
 	RepriseServiceCancelProcedure = "/reprise.v1.RepriseService/Cancel"
 	// RepriseServiceFinishProcedure is the fully-qualified name of the RepriseService's Finish RPC.
 	RepriseServiceFinishProcedure = "/reprise.v1.RepriseService/Finish"
+	// RepriseServiceConfirmJobProcedure is the fully-qualified name of the RepriseService's ConfirmJob
+	// RPC.
+	RepriseServiceConfirmJobProcedure = "/reprise.v1.RepriseService/ConfirmJob"
 	// RepriseServiceAmendJobProcedure is the fully-qualified name of the RepriseService's AmendJob RPC.
 	RepriseServiceAmendJobProcedure = "/reprise.v1.RepriseService/AmendJob"
 	// RepriseServiceShareProcedure is the fully-qualified name of the RepriseService's Share RPC.
@@ -190,6 +193,8 @@ type RepriseServiceClient interface {
 	Cancel(context.Context, *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error)
 	// Makes a job refuse new inputs, drain, and receive "finish".
 	Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error)
+	// Lets a job go on that a recovery or restore has set back, or the members of an array or schedule. It changes no other job.
+	ConfirmJob(context.Context, *connect.Request[reprisev1.ConfirmJobRequest]) (*connect.Response[reprisev1.ConfirmJobResponse], error)
 	// Changes a job's tags, or whom it is shared with, however long ago it ended.
 	AmendJob(context.Context, *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error)
 	// AmendJob with only shared_with.
@@ -333,6 +338,12 @@ func NewRepriseServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+RepriseServiceFinishProcedure,
 			connect.WithSchema(repriseServiceMethods.ByName("Finish")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmJob: connect.NewClient[reprisev1.ConfirmJobRequest, reprisev1.ConfirmJobResponse](
+			httpClient,
+			baseURL+RepriseServiceConfirmJobProcedure,
+			connect.WithSchema(repriseServiceMethods.ByName("ConfirmJob")),
 			connect.WithClientOptions(opts...),
 		),
 		amendJob: connect.NewClient[reprisev1.AmendJobRequest, reprisev1.AmendJobResponse](
@@ -618,6 +629,7 @@ type repriseServiceClient struct {
 	watchJobs        *connect.Client[reprisev1.WatchJobsRequest, reprisev1.WatchJobsResponse]
 	cancel           *connect.Client[reprisev1.CancelRequest, reprisev1.CancelResponse]
 	finish           *connect.Client[reprisev1.FinishRequest, reprisev1.FinishResponse]
+	confirmJob       *connect.Client[reprisev1.ConfirmJobRequest, reprisev1.ConfirmJobResponse]
 	amendJob         *connect.Client[reprisev1.AmendJobRequest, reprisev1.AmendJobResponse]
 	share            *connect.Client[reprisev1.ShareRequest, reprisev1.ShareResponse]
 	send             *connect.Client[reprisev1.SendRequest, reprisev1.SendResponse]
@@ -703,6 +715,11 @@ func (c *repriseServiceClient) Cancel(ctx context.Context, req *connect.Request[
 // Finish calls reprise.v1.RepriseService.Finish.
 func (c *repriseServiceClient) Finish(ctx context.Context, req *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
 	return c.finish.CallUnary(ctx, req)
+}
+
+// ConfirmJob calls reprise.v1.RepriseService.ConfirmJob.
+func (c *repriseServiceClient) ConfirmJob(ctx context.Context, req *connect.Request[reprisev1.ConfirmJobRequest]) (*connect.Response[reprisev1.ConfirmJobResponse], error) {
+	return c.confirmJob.CallUnary(ctx, req)
 }
 
 // AmendJob calls reprise.v1.RepriseService.AmendJob.
@@ -945,6 +962,8 @@ type RepriseServiceHandler interface {
 	Cancel(context.Context, *connect.Request[reprisev1.CancelRequest]) (*connect.Response[reprisev1.CancelResponse], error)
 	// Makes a job refuse new inputs, drain, and receive "finish".
 	Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error)
+	// Lets a job go on that a recovery or restore has set back, or the members of an array or schedule. It changes no other job.
+	ConfirmJob(context.Context, *connect.Request[reprisev1.ConfirmJobRequest]) (*connect.Response[reprisev1.ConfirmJobResponse], error)
 	// Changes a job's tags, or whom it is shared with, however long ago it ended.
 	AmendJob(context.Context, *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error)
 	// AmendJob with only shared_with.
@@ -1084,6 +1103,12 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 		RepriseServiceFinishProcedure,
 		svc.Finish,
 		connect.WithSchema(repriseServiceMethods.ByName("Finish")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repriseServiceConfirmJobHandler := connect.NewUnaryHandler(
+		RepriseServiceConfirmJobProcedure,
+		svc.ConfirmJob,
+		connect.WithSchema(repriseServiceMethods.ByName("ConfirmJob")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repriseServiceAmendJobHandler := connect.NewUnaryHandler(
@@ -1374,6 +1399,8 @@ func NewRepriseServiceHandler(svc RepriseServiceHandler, opts ...connect.Handler
 			repriseServiceCancelHandler.ServeHTTP(w, r)
 		case RepriseServiceFinishProcedure:
 			repriseServiceFinishHandler.ServeHTTP(w, r)
+		case RepriseServiceConfirmJobProcedure:
+			repriseServiceConfirmJobHandler.ServeHTTP(w, r)
 		case RepriseServiceAmendJobProcedure:
 			repriseServiceAmendJobHandler.ServeHTTP(w, r)
 		case RepriseServiceShareProcedure:
@@ -1503,6 +1530,10 @@ func (UnimplementedRepriseServiceHandler) Cancel(context.Context, *connect.Reque
 
 func (UnimplementedRepriseServiceHandler) Finish(context.Context, *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.Finish is not implemented"))
+}
+
+func (UnimplementedRepriseServiceHandler) ConfirmJob(context.Context, *connect.Request[reprisev1.ConfirmJobRequest]) (*connect.Response[reprisev1.ConfirmJobResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.RepriseService.ConfirmJob is not implemented"))
 }
 
 func (UnimplementedRepriseServiceHandler) AmendJob(context.Context, *connect.Request[reprisev1.AmendJobRequest]) (*connect.Response[reprisev1.AmendJobResponse], error) {

@@ -16,8 +16,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // HeedAmendments returns once the jobs have those that the archive has notice of. It needs an archive, and tries again after any error.
@@ -40,7 +40,7 @@ func (g *Gateway) heedAmendments(ctx context.Context) error {
 		})
 	}
 	defer time.AfterFunc(archiveSilence, away).Stop()
-	err := g.collector.Archive.HeedAmendments(ctx, func(notices []archive.Amendment) error {
+	err := g.collector.Archive.HeedAmendments(ctx, func(notices []archive.Amendment, done func() bool) error {
 		g.known.doubts.change(func(d *doubt) bool {
 			d.noticed, d.away = map[uint64]bool{}, false
 			for _, n := range notices {
@@ -48,7 +48,7 @@ func (g *Gateway) heedAmendments(ctx context.Context) error {
 			}
 			return false
 		})
-		return g.amendAllAgain(ctx, notices)
+		return g.amendAllAgain(ctx, notices, done)
 	})
 	if err != nil {
 		away()
@@ -115,7 +115,7 @@ func (g *Gateway) markOwed(ctx context.Context, posted []archive.Amendment) ([]n
 	return notices, err
 }
 
-func (g *Gateway) amendAllAgain(ctx context.Context, posted []archive.Amendment) error {
+func (g *Gateway) amendAllAgain(ctx context.Context, posted []archive.Amendment, done func() bool) error {
 	slices.SortStableFunc(posted, func(a, b archive.Amendment) int { return cmp.Compare(a.Change.GetRevision(), b.Change.GetRevision()) })
 	g.collector.Look(ctx) // No hold is repeated for a job that the archive has deleted.
 	notices, err := g.markOwed(ctx, posted)
@@ -128,7 +128,7 @@ func (g *Gateway) amendAllAgain(ctx context.Context, posted []archive.Amendment)
 		for _, id := range slices.Backward(slices.Sorted(maps.Keys(byJob))) {
 			if err != nil {
 				return err
-			} else if err = g.amendAgain(ctx, id, byJob[id], studies); errors.Is(err, errStudy) {
+			} else if err = g.amendAgain(ctx, id, byJob[id], studies, done); errors.Is(err, errStudy) {
 				err = nil
 				continue
 			} else if errors.Is(err, history.ErrDamaged) {
@@ -145,7 +145,7 @@ func (g *Gateway) amendAllAgain(ctx context.Context, posted []archive.Amendment)
 var errStudy = errors.New("it has members")
 
 // amendAgain gives a job what it lacks of its notices. Unless studies is set, it returns errStudy for one that has members.
-func (g *Gateway) amendAgain(ctx context.Context, id uint64, notices []notice, studies bool) error {
+func (g *Gateway) amendAgain(ctx context.Context, id uint64, notices []notice, studies bool, done func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	var (
@@ -170,6 +170,9 @@ func (g *Gateway) amendAgain(ctx context.Context, id uint64, notices []notice, s
 			return nil
 		} else if job.Revision < saved {
 			return errors.New("the grid has not taken it")
+		} else if done() {
+			// That node takes shares again, which this look may have seen. A later one would make the amendment late.
+			return errors.New("another node has repeated them all meanwhile")
 		}
 		// A hold misses the members that are behind the horizon, so a move that was given up comes first.
 		if job.Members != nil && lost.GetHold() && !moved && horizon < g.collector.Known().GetEpoch() {

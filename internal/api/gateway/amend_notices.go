@@ -10,8 +10,8 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // A recovery, a rewind or a restore may give up an amendment. So the archive is told of each that takes access away or turns a hold.

@@ -11,7 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -59,6 +59,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 	imposed, own := submit(t, olga.As("ada"), echoProgram).Id, submit(t, ada, echoProgram).Id
 	call(t, ada, client.API.Share, &reprisev1.ShareRequest{Job: own, With: []string{"eve"}})
 	call(t, ada, client.API.ReleaseJob, &reprisev1.ReleaseJobRequest{Job: own})
+	call(t, ada, client.API.ConfirmJob, &reprisev1.ConfirmJobRequest{Job: own})
 	call(t, ada, client.API.Finish, &reprisev1.FinishRequest{Job: imposed})
 	call(t, olga, client.API.Cancel, &reprisev1.CancelRequest{Job: own})
 
@@ -91,7 +92,7 @@ func TestEveryControlInputNamesWhoSentItAndForWhom(t *testing.T) {
 		"submit": forAda, "cancel": byOlga, "finish": byAda, "amendment": byAda, "grant_token": byOlga, "revoke_token": byOlga, "quota": byOlga, "maintenance": byOlga,
 		"release": byAda, "horizon": byOlga, "retention": byOlga, "collected": {Node: "journal-1"},
 		"change_topology": byOlga, "control_device": byOlga, "allotment": byOlga, "login": byIda, "forget_user": byOlga, "free_name": byOlga,
-		"agent_drain": byOlga,
+		"agent_drain": byOlga, "confirmation": byAda,
 	}
 	kinds := new(journalpb.Control).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
 	for i := range kinds.Len() {

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 const (
@@ -46,8 +46,9 @@ type connections struct {
 
 type connection struct {
 	net.Conn
-	all     *connections
-	claimed atomic.Bool
+	all      *connections
+	claimed  atomic.Bool
+	throttle throttle
 	// The rest needs the lock of all. A connection with neither place nor owner is closed, or is a node's.
 	place *list.Element
 	owner *access.Caller
@@ -151,6 +152,9 @@ func claim(w http.ResponseWriter, r *http.Request, caller *access.Caller) bool {
 		exchangeOf(r.Context()).admit(access.Caller{})
 	}
 	c, counted := r.Context().Value(connectionKey{}).(*connection)
+	if counted && caller != nil {
+		c.throttle.usedBy(caller.User)
+	}
 	if !counted || c.claimed.Load() {
 		return true
 	}

@@ -75,6 +75,32 @@ func (f *follower) expectAll() {
 	}
 }
 
+// awaitHeard returns once those nodes have heard of a reply. It listens at none, which would have the payloads sent there.
+func (f *follower) awaitHeard(number uint64, nodes ...int) {
+	ctx, stop := context.WithTimeout(f.t.Context(), time.Minute)
+	defer stop()
+	request := &reprisev1.ReadRepliesRequest{Sessions: []string{"s"}, Jobs: []*reprisev1.ReadRepliesRequest_Job{{Id: f.job}}}
+	var epoch model.Epoch
+	eventually(f.t, "the log to have the reply", func() bool {
+		for logged := must(f.operator.API().ReadReplies(ctx, connect.NewRequest(request))); logged.Receive(); {
+			for _, reply := range logged.Msg().Replies {
+				if reply.Number == number {
+					epoch = model.Epoch(reply.Epoch)
+				}
+			}
+		}
+		return epoch != 0
+	})
+	for _, node := range nodes {
+		nobody, _ := f.gateways[node].uplink.Replies.Read(ctx, nil, nil, false, exchangeOf(ctx))
+		eventually(f.t, "a node to hear of the reply", func() bool {
+			var heard tail.Cursor
+			_, _, err := nobody.Take(0, &heard)
+			return err == nil && len(heard) >= int(f.lane()) && heard[f.lane()-1] >= epoch
+		})
+	}
+}
+
 func (f *follower) lane() model.LaneID { return model.CellOf(model.JobID(f.job), 0, 2).Lane() }
 
 func (f *follower) status(lane model.LaneID) *reprisev1.LaneStatus {
@@ -105,7 +131,10 @@ func TestWhatTheTailLacksComesFromTheLogsInOrder(t *testing.T) {
 	f.leave()
 	f.ask(3, 10)
 	f.ask(3, 1<<20)
+	lastLarge := f.asked
 	f.ask(3, 10)
+	// A large one that reaches a node without its payload after a stream has opened there rightly ends that stream.
+	f.awaitHeard(lastLarge, 0, 1)
 	f.listen(0)
 	from := f.cursor
 	f.expectAll()

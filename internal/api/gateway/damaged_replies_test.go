@@ -11,8 +11,8 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/test/tier"
 )
 

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 )
 
 // A load is something that callers hold while their requests are open.
@@ -98,7 +98,7 @@ type door struct {
 	room int
 	// held has only the callers with something open.
 	held       map[access.Caller]*holdings
-	allowances *uplink.Recent[string, *allowance]
+	allowances *simplelru.LRU[string, *allowance]
 	order      *streamOrder
 	down       downLanes
 	// strangers are the requests that have not been admitted, oldest first, and holders those that hold answers.
@@ -112,7 +112,8 @@ type allowance struct {
 	buckets [flows]*rate.Limiter
 	early   *rate.Limiter
 	// starts is the control leader's last word on the researcher's submissions.
-	starts ruling
+	starts  ruling
+	pending pending
 	// refusedUntil is when the last request of messages that was refused could be sent again.
 	refusedUntil time.Time
 	share        *share
@@ -120,21 +121,24 @@ type allowance struct {
 }
 
 func newDoor() *door {
+	allowances, _ := simplelru.NewLRU[string, *allowance](1<<14, nil) // The size is positive.
 	return &door{
 		room: math.MaxInt, held: map[access.Caller]*holdings{}, holders: map[*exchange]bool{},
-		allowances: uplink.NewRecent[string, *allowance](1 << 14), order: newStreamOrder(),
+		allowances: allowances, order: newStreamOrder(),
 	}
 }
 
 // allowanceOf needs the lock.
-func (d *door) allowanceOf(caller access.Caller) *allowance {
-	a, ok := d.allowances.Get(caller.User)
+func (d *door) allowanceOf(caller access.Caller) *allowance { return d.allowanceNamed(caller.User) }
+
+func (d *door) allowanceNamed(user string) *allowance {
+	a, ok := d.allowances.Get(user)
 	if !ok {
 		a = &allowance{early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns()}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
 		}
-		d.allowances.Put(caller.User, a)
+		d.allowances.Add(user, a)
 	}
 	return a
 }

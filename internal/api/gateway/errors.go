@@ -12,8 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
-	"github.com/reprise-grid/reprise/internal/history"
-	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
@@ -67,6 +66,7 @@ func operatorOnly(ctx context.Context, action string) error {
 
 func refuseHTTP(w http.ResponseWriter, r *http.Request, err error) {
 	noteRefusal(r.Context(), access.KnownAuthor(r.Context()), err)
+	countRefusal(r.Context(), err)
 	_ = connect.NewErrorWriter().Write(w, r, err) // It fails only if the caller has gone.
 }
 
@@ -109,7 +109,7 @@ func public(ctx context.Context, err error) error {
 		return ctx.Err()
 	case coded:
 		return err
-	case errors.Is(err, cluster.ErrArchiveDown), errors.Is(err, history.ErrExpired): // Every node would fail in the same way.
+	case errors.Is(err, history.ErrArchiveDown), errors.Is(err, history.ErrExpired): // Every node would fail in the same way.
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case noRoom:
 		refusal := exhausted(roomHint, err)

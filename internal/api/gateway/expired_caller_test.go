@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/ahead"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 type expiredTapes struct{ ahead.Saved }

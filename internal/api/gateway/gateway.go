@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,6 +28,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/files"
 	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
@@ -40,6 +40,8 @@ type Config struct {
 	// Bootstrap is the hash of the first operator's token, or zero for none.
 	Bootstrap pki.TokenHash
 	History   ahead.Saved
+	// Disk, if set, keeps the acts that lane 0 cannot save yet.
+	Disk disk.FS
 	// Workers is how many the cluster was founded with.
 	Workers int
 	// Journals are those that the configuration names, which the topology may lack.
@@ -95,8 +97,7 @@ type Gateway struct {
 	// growth, if set, returns the value of GrowthHeader.
 	growth      func() string
 	memberships *memberships
-	// declarations are the losses of nodes that are being journaled, or just were.
-	declarations sync.Map
+	losses      *lossActs
 	// begun is the latest epoch that a lane or the grid is known to have begun.
 	begun highest
 	// These are nil without an archive.
@@ -128,12 +129,13 @@ func Start(config Config) *Gateway {
 	g.tokens.Refused, g.trail = noteRefusal, access.NewTrail(ctx, g.log)
 	ctx = context.WithValue(ctx, trailKey{}, g.trail)
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
+	g.losses = startLossActs(ctx, g, config.Disk)
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)
 
 	codecs := newCodecs()
 	options := append(codecs.options(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}, g.graceChecks()),
+		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(throttled), trailing{}, g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}, g.graceChecks()),
 		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
 		connect.WithCompression("gzip", nil, nil))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
@@ -213,6 +215,7 @@ func (g *Gateway) Serve(listener net.Listener, config *tls.Config) error {
 
 // Close ends every request. Clients retry at another node.
 func (g *Gateway) Close() error {
+	defer g.losses.running.Wait()
 	defer g.stop()
 	return g.server.Close()
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // Any program may reply to any address. A session hears the jobs that it has written to or named, and each service
@@ -36,13 +37,15 @@ const (
 type heardJobs struct {
 	mu sync.Mutex
 	// from has an epoch from which the job is heard. That never ends.
-	from *uplink.Recent[uplink.Question, model.Epoch]
+	from *simplelru.LRU[uplink.Question, model.Epoch]
 	// unheard keeps the searches that have found nothing yet, so that the next goes on from there.
-	unheard *uplink.Recent[uplink.Question, *search]
+	unheard *simplelru.LRU[uplink.Question, *search]
 }
 
 func newHeardJobs() *heardJobs {
-	return &heardJobs{from: uplink.NewRecent[uplink.Question, model.Epoch](1 << 16), unheard: uplink.NewRecent[uplink.Question, *search](256)}
+	from, _ := simplelru.NewLRU[uplink.Question, model.Epoch](1<<16, nil) // The sizes are positive.
+	unheard, _ := simplelru.NewLRU[uplink.Question, *search](256, nil)
+	return &heardJobs{from: from, unheard: unheard}
 }
 
 func (h *heardJobs) note(session, job uint64, from model.Epoch) {
@@ -50,7 +53,7 @@ func (h *heardJobs) note(session, job uint64, from model.Epoch) {
 	defer h.mu.Unlock()
 	pair := uplink.Question{Job: job, Address: session}
 	if earlier, known := h.from.Get(pair); !known || from < earlier {
-		h.from.Put(pair, from)
+		h.from.Add(pair, from)
 	}
 }
 
@@ -67,7 +70,7 @@ func (h *heardJobs) resume(session, job uint64) *search {
 	defer h.mu.Unlock()
 	pair := uplink.Question{Job: job, Address: session}
 	if s, begun := h.unheard.Get(pair); begun {
-		h.unheard.Delete(pair)
+		h.unheard.Remove(pair)
 		return s
 	}
 	return &search{session: session, job: job, trails: map[uint64]*trail{}}
@@ -76,7 +79,7 @@ func (h *heardJobs) resume(session, job uint64) *search {
 func (h *heardJobs) suspend(s *search) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.unheard.Put(uplink.Question{Job: s.job, Address: s.session}, s)
+	h.unheard.Add(uplink.Question{Job: s.job, Address: s.session}, s)
 }
 
 // hearing decides whom the sessions of one request hear. It is safe for concurrent use.

@@ -14,13 +14,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// addHoldings asks the grid beside the control lane's leader who has each agent's devices. Without an answer, it adds nothing.
+// addHoldings asks the grid beside the control lane's leader who has each agent's devices, and how those are. Without an answer, it adds nothing.
 func (g *Gateway) addHoldings(ctx context.Context, status *reprisev1.GetClusterResponse, topology *journalpb.Topology) {
 	leader, err := model.ParseNode(status.Lanes[model.ControlLane].Leader)
 	if err != nil || !rules.InForce(topology).HandsOverWindows() {
@@ -30,6 +30,8 @@ func (g *Gateway) addHoldings(ctx context.Context, status *reprisev1.GetClusterR
 	defer cancel()
 	answer, _ := g.node.Call(ctx, actor.Addr{Node: leader, Port: actor.PortGrid}, &meshpb.GetHoldings{})
 	holdings, answered := answer.(*meshpb.Holdings)
+	status.DeviceProblems, status.Warnings = holdings.GetProblems(), append(status.Warnings, holdings.GetWarnings()...)
+	status.Problems = append(status.Problems, status.DeviceProblems...)
 	for _, node := range status.Nodes {
 		if id, _ := model.ParseNode(node.Node); answered && id.Role() == model.Agent {
 			if node.Holding = holdings.ByAgent[uint32(id)]; node.Holding == nil {

@@ -6,12 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -20,9 +21,9 @@ const liveJobs, amendedJobs = 1 << 16, 1 << 14
 // knownJobs remembers what is needed to route to a job and to allow access. Only whether
 // it has ended and whom it is shared with can go stale.
 type knownJobs struct {
-	mu sync.Mutex
-	// Ended jobs are kept as long as their replies. Few older ones are, or they would go on filling the node's memory for hours.
-	live, ended *uplink.Recent[uint64, *outline]
+	mu    sync.Mutex
+	live  *simplelru.LRU[uint64, *outline]
+	ended endedJobs
 	// amended has the epoch of each job's last amendment, of all from the epoch amendedFrom through the epoch followed.
 	amended     map[uint64]uint64
 	amendedFrom uint64
@@ -62,10 +63,8 @@ func (o *outline) takesFrom(caller access.Caller) bool {
 }
 
 func newKnownJobs() *knownJobs {
-	return &knownJobs{
-		live: uplink.NewRecent[uint64, *outline](liveJobs), ended: uplink.NewRecent[uint64, *outline](1<<12).Keeping(replies.KeptFor, liveJobs),
-		amended: map[uint64]uint64{},
-	}
+	live, _ := simplelru.NewLRU[uint64, *outline](liveJobs, nil) // The size is positive.
+	return &knownJobs{live: live, ended: newEndedJobs(), amended: map[uint64]uint64{}}
 }
 
 func (k *knownJobs) note(job *reprisev1.Job) *outline { return k.noteAsOf(job, 0) }
@@ -81,12 +80,12 @@ func (k *knownJobs) noteAsOf(job *reprisev1.Job, epoch uint64) *outline {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if o.ended {
-		k.live.Delete(job.Id)
-		k.ended.Put(job.Id, o)
-	} else if later, ended := k.ended.Get(job.Id); ended {
+		k.live.Remove(job.Id)
+		k.ended.put(job.Id, o)
+	} else if later := k.ended.get(job.Id); later != nil {
 		o.ended = later.ended
 	} else if later, live := k.live.Get(job.Id); !live || later.revision <= o.revision && (later.unstarted || !o.unstarted) {
-		k.live.Put(job.Id, o)
+		k.live.Add(job.Id, o)
 	}
 	return o
 }
@@ -97,7 +96,7 @@ func (k *knownJobs) peek(id uint64) *outline {
 	defer k.mu.Unlock()
 	o, ok := k.live.Get(id)
 	if !ok {
-		o, _ = k.ended.Get(id)
+		o = k.ended.get(id)
 	}
 	return o
 }
@@ -164,7 +163,7 @@ func (k *knownJobs) hasFollowed(feed *uplink.Feed, epoch uint64) bool {
 func (k *knownJobs) take(update *meshpb.GridUpdate, afterGap bool) {
 	k.mu.Lock()
 	if afterGap { // Any of them may have ended.
-		k.live = uplink.NewRecent[uint64, *outline](liveJobs)
+		k.live.Purge()
 	}
 	if afterGap || len(k.amended) >= amendedJobs {
 		k.amended, k.amendedFrom = map[uint64]uint64{}, update.Epoch

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -40,51 +38,26 @@ func (g *Gateway) DeclareLost(ctx context.Context, req *connect.Request[reprisev
 		return nil, err
 	}
 	done()
-	settled := g.journalLoss(access.AuthorOf(ctx), lost)
-	for _, node := range topology.Nodes {
-		if !slices.Contains(lost, node.Id) {
-			g.node.Post(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, &meshpb.NodesLost{Nodes: lost})
-		}
+	subject := "lost:"
+	for _, id := range lost {
+		subject += " " + model.NodeID(id).String()
 	}
-	if pending == "" && settled.Err() == nil {
+	act := &journalpb.Control{Kind: &journalpb.Control_ChangeTopology{ChangeTopology: subject}, Author: access.AuthorOf(ctx)}
+	held := g.losses.hold(act, true)
+	g.tellJournals(&meshpb.NodesLost{Nodes: lost, Act: act, Journaled: held.saved.Err() != nil})
+	if pending == "" && !held.settled() {
 		pending = "the journal has yet to save who declared the loss"
 	}
 	return respond(&reprisev1.DeclareLostResponse{Pending: pending}, ctx.Err())
 }
 
-// sameDeclarationFor outlasts a command's questions about one declaration.
-const sameDeclarationFor = time.Minute
-
-// journalLoss saves a declaration among the operators' acts, once however often it is repeated. No lane need have a leader
-// yet, so that goes on after the call. The result is done once the act is saved, or a leader has refused it for now.
-func (g *Gateway) journalLoss(author *reprisev1.Author, lost []uint32) (settled context.Context) {
-	subject := "lost:"
-	for _, id := range lost {
-		subject += " " + model.NodeID(id).String()
-	}
-	key := [...]string{author.User, author.TokenId, subject}
-	settled, settle := context.WithCancel(context.Background())
-	if earlier, repeats := g.declarations.LoadOrStore(key, settled); repeats {
-		settle()
-		return earlier.(context.Context)
-	}
-	g.log.Info("an operator declares nodes lost", "user", author.User, "token_id", author.TokenId, "request", subject)
-	act := g.packControls(author, []*journalpb.Control{{Kind: &journalpb.Control_ChangeTopology{ChangeTopology: subject}}})
-	go func() {
-		defer g.declarations.Delete(key)
-		defer settle()
-		for ctx := g.server.BaseContext(nil); ctx.Err() == nil; history.Sleep(ctx, statusWait/2) {
-			_, err := g.uplink.SaveControls(ctx, act)
-			if !errors.Is(err, producer.ErrNoMajority) {
-				settle()
-			}
-			if err == nil {
-				history.Sleep(ctx, sameDeclarationFor)
-				return
-			}
+// tellJournals sends a word to every journal node that it does not name.
+func (g *Gateway) tellJournals(word *meshpb.NodesLost) {
+	for _, node := range g.uplink.Topology().Nodes {
+		if !slices.Contains(word.Nodes, node.Id) {
+			g.node.Post(actor.Addr{Node: model.NodeID(node.Id), Port: actor.PortMain}, word)
 		}
-	}()
-	return settled
+	}
 }
 
 // explain adds to the lack of a majority what an operator must do about it, if this node knows.

@@ -5,7 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
@@ -16,7 +17,7 @@ const orderWait = 10 * time.Millisecond
 // next. That only spares it retries: the lanes refuse whatever comes out of order.
 type streamOrder struct {
 	mu      sync.Mutex
-	offered *uplink.Recent[streamID, uint64]
+	offered *simplelru.LRU[streamID, uint64]
 	// grown exists while somebody waits on a session, and is closed when more of it is offered.
 	grown map[uint64]chan struct{}
 }
@@ -47,7 +48,8 @@ func (s *spans) add(in *model.Input) {
 }
 
 func newStreamOrder() *streamOrder {
-	return &streamOrder{offered: uplink.NewRecent[streamID, uint64](1 << 14), grown: map[uint64]chan struct{}{}}
+	offered, _ := simplelru.NewLRU[streamID, uint64](1<<14, nil) // The size is positive.
+	return &streamOrder{offered: offered, grown: map[uint64]chan struct{}{}}
 }
 
 // await returns once the messages before these have been offered, or after orderWait.
@@ -90,7 +92,7 @@ func (o *streamOrder) note(request spans) {
 	defer o.mu.Unlock()
 	for cell, s := range request.of {
 		offered, _ := o.offered.Get(streamID{request.session, cell})
-		o.offered.Put(streamID{request.session, cell}, max(offered, s.last))
+		o.offered.Add(streamID{request.session, cell}, max(offered, s.last))
 	}
 	if grown := o.grown[request.session]; grown != nil {
 		close(grown)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -165,14 +166,19 @@ func TestABusySessionUsesAPipeAndLosesNothingWithItsNode(t *testing.T) {
 	job, got := must(ada.Submit(t.Context(), &reprisev1.SubmitRequest{Source: source})).Id, make(chan string, messages)
 	s := must(ada.OpenSession(t.Context(), func(r *reprisev1.Reply) { got <- r.Payload.GetJson() }))
 	defer s.Close()
-	stopped := false
+	stopped, inARow := false, 0
 	for n := range messages {
 		must(0, s.Send(t.Context(), client.Message{Job: job, WantReply: true}))
 		if reply := <-got; reply != strconv.Itoa(n) {
 			t.Fatalf("message %d got reply %s", n, reply)
 		}
-		for _, g := range c.gateways {
-			if !stopped && n > messages/3 && g.door.holds(openRequests) >= 2 { // the pipe, and the stream of replies
+		// Only the pipe and the stream of replies stay open. One late answer takes the calls to another node, and leaves the stream.
+		serving := slices.DeleteFunc(slices.Clone(c.gateways), func(g *Gateway) bool { return g.door.holds(openRequests) == 0 })
+		if inARow++; len(serving) == 0 || len(serving) == 1 && serving[0].door.holds(openRequests) < 2 {
+			inARow = 0
+		}
+		if !stopped && n > messages/3 && inARow > 5 { // A plain call may stay open for a moment after its answer.
+			for _, g := range serving[:min(len(serving), len(c.gateways)-1)] {
 				stopped = g.Close() == nil
 			}
 		}

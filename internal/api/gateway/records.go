@@ -15,13 +15,13 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/stored"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
 	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/contain"
 	"github.com/reprise-grid/reprise/internal/replay"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -186,7 +186,7 @@ func replayError(err error) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, debugger.ErrBadRequest), errors.Is(err, records.ErrBadQuery):
 		return firstInvalid(err)
-	case lacksRoom(err), errors.Is(err, cluster.ErrArchiveDown), errors.Is(err, rerun.ErrUntrusted): // a code that clients do not retry, at this node or the next
+	case lacksRoom(err), errors.Is(err, history.ErrArchiveDown), errors.Is(err, rerun.ErrUntrusted): // a code that clients do not retry, at this node or the next
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, debugger.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)

@@ -17,7 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/core/vm"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )

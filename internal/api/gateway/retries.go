@@ -23,6 +23,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/gather"
 )
 
@@ -75,7 +76,7 @@ func (g *Gateway) findRequest(ctx context.Context, submit *journalpb.Submit, epo
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	past, err := g.lookUps.catalog.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
-	if err = cmp.Or(err, past.err); (cluster.Damaged(err) || errors.Is(err, cluster.ErrArchiveDown)) && epoch == 0 {
+	if err = cmp.Or(err, past.err); (cluster.Damaged(err) || errors.Is(err, history.ErrArchiveDown)) && epoch == 0 {
 		return nil, 0, refuse(connect.CodeUnavailable, "this node has yet to hear of an epoch; retry the same request")
 	} else if cluster.Damaged(err) {
 		return nil, 0, refuse(connect.CodeDataLoss, "request_id %q may have been used: %v. If it is new, leave it out, or send %s", submit.RequestId, err, NewSinceHeader)

@@ -60,7 +60,7 @@ var rights = map[string]struct{ callers, request string }{
 
 	"Send":     {"c" + owners, `{"session": "s", "messages": [{"job": JOB, "seq": 1, "payload": {"json": "1"}}]}`},
 	"AmendJob": {"c" + owners, `{"job": JOB, "tags": {"k": "v"}}`},
-	"Cancel":   {"mc" + owners, ofTheJob}, "Finish": {"c" + owners, ofTheJob},
+	"Cancel":   {"mc" + owners, ofTheJob}, "Finish": {"c" + owners, ofTheJob}, "ConfirmJob": {"c" + owners, ofTheJob},
 	"Share": {owners, `{"job": JOB, "with": ["carl"]}`}, "RetryArray": {"a", ofTheJob}, "ReleaseJob": {"c" + owners, ofTheJob},
 	"StartHelper": {"a", ofTheJob},
 	"KeepFiles":   {"c" + owners, ofTheJob}, // This job is no script, so it takes files from nobody.

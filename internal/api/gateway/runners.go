@@ -42,6 +42,17 @@ func (g *Gateway) placements(ctx context.Context, runner model.NodeID) (*journal
 	return answer.GetPlacements(), err
 }
 
+func (g *Gateway) addEnvironments(ctx context.Context, status *reprisev1.GetClusterResponse) error {
+	all, err := g.placements(ctx, 0)
+	for _, runner := range all.GetRunners() {
+		for _, each := range runner.Offer.GetEnvironments() {
+			status.Environments = append(status.Environments, each.Name)
+		}
+	}
+	status.Environments = slices.Compact(slices.Sorted(slices.Values(status.Environments)))
+	return err
+}
+
 type runnerKey struct{}
 
 func (g *Gateway) serveRunners() {

@@ -3,9 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,13 +18,15 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
-	// A look at a script's state waits this long for the present epoch to be verified, and its caller this long for the look.
-	presentWait, stateWait = 500 * time.Millisecond, time.Second
+	// A caller waits this long for a look at a script's log that reaches the present epoch.
+	// That epoch is verified up to four epochs later, and those are long on an idle cluster.
+	stateWait = 5 * logbook.IdleEpoch
 	// longestLook bounds one that goes on for later callers.
 	longestLook = 5 * time.Minute
 )
@@ -40,9 +44,11 @@ type scriptState struct {
 	warnings       []string
 	unusedOutcomes uint32
 	through        model.Epoch
-	// trueAt is the last time at which the log is known to have had no more. endedAt is the job's, if the look went that far.
-	trueAt, endedAt time.Time
-	noScript        bool
+	// trueIn is the last epoch in which the log is known to have had no more.
+	trueIn model.Epoch
+	// endedAt is the job's, if the look went that far.
+	endedAt  time.Time
+	noScript bool
 	// reachedEnd says that the log has the script's own end.
 	reachedEnd bool
 }
@@ -62,20 +68,52 @@ func (s *scriptStates) mayHave(job *reprisev1.Job) bool {
 	return !last.noScript
 }
 
-// scriptState returns the last look at a job's log, and whether that is confirmed. It is not if the log is slow to read.
-func (g *Gateway) scriptState(ctx context.Context, job *reprisev1.Job) (_ scriptState, confirmed bool) {
-	asked := time.Now()
-	last, _ := g.scripts.known.Get(job.Id)
-	if !last.isThrough(job) {
-		select {
-		case look := <-g.scripts.looks.DoChan(fmt.Sprint(job.Id, job.EndEpoch), func() (any, error) { return g.lookAtScript(ctx, job) }):
-			if look.Err == nil {
-				last = look.Val.(scriptState)
-			}
-		case <-ctx.Done():
+// presentEpoch returns a function that gives an epoch which is later than all that was saved by now. It asks the grid only once.
+func (g *Gateway) presentEpoch(ctx context.Context) func() (model.Epoch, error) {
+	return sync.OnceValues(func() (model.Epoch, error) {
+		answer, err := g.uplink.Query(ctx, &journalpb.Query{})
+		return model.Epoch(answer.GetEpoch()) + 1, err
+	})
+}
+
+// runningScript returns the last look at a job's log, and whether that reached the present. It does not if the log is slow to read.
+func (g *Gateway) runningScript(ctx context.Context, job *reprisev1.Job, present func() (model.Epoch, error)) (_ scriptState, confirmed bool) {
+	wanted, err := present()
+	for {
+		// Callers share a look, which may thus have begun before this one asked.
+		last, looked := g.shareLook(ctx, job)
+		if last.noScript || err == nil && last.trueIn >= wanted {
+			return last, true
+		}
+		if err != nil || !looked {
+			return last, false
+		}
+		if _, err := g.historyOf(job).Await(ctx, wanted); err != nil {
+			return last, false
 		}
 	}
-	return last, last.noScript || last.isThrough(job) || !final(job) && asked.Sub(last.trueAt) < stateWait
+}
+
+// endedScript returns the last look at the log of a job that has ended, and whether that was at all of it.
+func (g *Gateway) endedScript(ctx context.Context, job *reprisev1.Job) (_ scriptState, confirmed bool) {
+	last, _ := g.scripts.known.Get(job.Id)
+	if !last.isThrough(job) {
+		last, _ = g.shareLook(ctx, job)
+	}
+	return last, last.noScript || last.isThrough(job)
+}
+
+// shareLook begins a look at a job's log, or joins the one that is under way. If that fails or is slow, it returns an earlier one.
+func (g *Gateway) shareLook(ctx context.Context, job *reprisev1.Job) (last scriptState, looked bool) {
+	select {
+	case look := <-g.scripts.looks.DoChan(fmt.Sprint(job.Id, job.EndEpoch), func() (any, error) { return g.lookAtScript(ctx, job) }):
+		if look.Err == nil {
+			return look.Val.(scriptState), true
+		}
+	case <-ctx.Done():
+	}
+	last, _ = g.scripts.known.Get(job.Id)
+	return last, false
 }
 
 // isThrough reports whether the look was at all of a job that has ended.
@@ -104,7 +142,7 @@ func (g *Gateway) withNotices(ctx context.Context, job *reprisev1.Job) *reprisev
 		ctx, cancel := context.WithTimeout(ctx, stateWait)
 		defer cancel()
 		var confirmed bool
-		last, confirmed = g.scriptState(ctx, job)
+		last, confirmed = g.endedScript(ctx, job)
 		if confirmed && !last.reachedEnd && mayHaveLeft(job) {
 			var more []string
 			more, confirmed = g.warningsOfLeft(ctx, job)
@@ -120,7 +158,7 @@ func (g *Gateway) withNotices(ctx context.Context, job *reprisev1.Job) *reprisev
 func (g *Gateway) lookAtScript(ctx context.Context, job *reprisev1.Job) (last scriptState, _ error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestLook)
 	defer cancel()
-	began, wanted, patience := time.Now(), model.Epoch(job.EndEpoch), longestLook
+	wanted := model.Epoch(job.EndEpoch) // For a running job that is 0, and its callers do the waiting.
 	if !final(job) {
 		present, err := g.uplink.Query(ctx, &journalpb.Query{})
 		if err != nil {
@@ -128,22 +166,18 @@ func (g *Gateway) lookAtScript(ctx context.Context, job *reprisev1.Job) (last sc
 		}
 		found, err := g.history.Catalog(ctx, &journalpb.Query{Kind: &journalpb.Query_Job{Job: job.Id}}, model.Epoch(present.Epoch))
 		if err != nil || len(found.Jobs) == 0 {
-			return last, err
+			return last, cmp.Or(err, errors.New("the catalog lacks the job"))
 		}
-		job, wanted, patience = found.Jobs[0], model.Epoch(present.Epoch)+1, presentWait
+		job = found.Jobs[0]
 	}
 	if last.noScript = record.ManifestOf(job.Spec) == nil; last.noScript {
 		g.scripts.known.Add(job.Id, last)
 		return last, nil
 	}
-	brief, stop := context.WithTimeout(ctx, patience)
-	defer stop()
 	own := g.historyOf(job)
-	head, err := own.Await(brief, wanted)
+	head, err := own.Await(ctx, wanted)
 	if err != nil {
-		if head, err = own.Head(ctx); err != nil {
-			return last, err
-		}
+		return last, err
 	}
 	if known, _ := g.scripts.known.Get(job.Id); known.endedAt.IsZero() { // Otherwise a recovery may have set the job back.
 		last = known
@@ -155,9 +189,7 @@ func (g *Gateway) lookAtScript(ctx context.Context, job *reprisev1.Job) (last sc
 	if final(job) && uint64(through) == job.EndEpoch {
 		last.endedAt = job.EndedAt.AsTime()
 	}
-	if head.Chained >= wanted {
-		last.trueAt = began
-	}
+	last.trueIn = head.Chained
 	g.scripts.known.Add(job.Id, last)
 	return last, nil
 }

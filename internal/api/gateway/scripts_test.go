@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -45,4 +46,24 @@ func TestAScriptsStateIsNotConfirmedWithoutALookAtItsLog(t *testing.T) {
 		now := must(c.operator.Job(ctx, job.Id))
 		return now.ShownState == record.Interrupted && !now.Unconfirmed
 	})
+}
+
+func TestAScriptsStateIsNotConfirmedByALookThatBeganEarlier(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	job := must(c.operator.Submit(ctx, must(record.Submission(record.Manifest{Format: record.Version, Main: "fit.py"}, &reprisev1.JobSpec{}))))
+	job.ShownState = ""
+	for _, g := range c.gateways {
+		eventually(t, "the confirmed interruption", func() bool {
+			now := g.showState(ctx, job)
+			return now.ShownState == record.Interrupted && !now.Unconfirmed
+		})
+		// Another caller's look is about to end, and has just missed the interruption.
+		earlier, _ := g.scripts.known.Get(job.Id)
+		earlier.State = record.State{}
+		g.scripts.looks.DoChan(fmt.Sprint(job.Id, 0), func() (any, error) { time.Sleep(200 * time.Millisecond); return earlier, nil })
+		if now := g.showState(ctx, job); now.ShownState != record.Interrupted && !now.Unconfirmed {
+			t.Fatal("an interrupted script is confirmed to be running")
+		}
+	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,8 @@ import (
 func conditionsOf(text string) []string {
 	if text == "" {
 		return nil
+	} else if tags := asTags(text); tags != nil {
+		return tags
 	} else if _, err := conditions.Parse([]string{text}, time.Now()); err == nil || strings.ContainsAny(text, "=<>~") {
 		return []string{text}
 	}
@@ -21,4 +24,23 @@ func conditionsOf(text string) []string {
 		where += fmt.Sprint(" or id = ", id)
 	}
 	return []string{where}
+}
+
+var (
+	shownTag = regexp.MustCompile(`^([^\s=!<>~()"']+)=([^=].*)$`)
+	joined   = regexp.MustCompile(`(?i) (and|or) `)
+)
+
+// asTags reads tags as the page shows them, such as "molecule=H2, basis=sto-3g". It returns nil for other text, or if a name is a field's.
+func asTags(text string) (where []string) {
+	for each := range strings.SplitSeq(text, ", ") {
+		tag := shownTag.FindStringSubmatch(each)
+		if tag == nil || joined.MatchString(each) {
+			return nil
+		} else if _, err := conditions.Parse(tag[1:2], time.Time{}); err == nil {
+			return nil
+		}
+		where = append(where, conditions.Equals("tags."+tag[1], tag[2]))
+	}
+	return where
 }

@@ -49,7 +49,7 @@ const (
 var costs = map[string]cost{
 	"ListJobs": heavy, "ListFaults": heavy, "ListReservations": heavy, "ListDevices": heavy, "DescribeDevice": heavy, "Logs": heavy, "ExportTelemetry": heavy,
 	"ListShares": heavy, "SearchJobs": heavy, "GetCalendar": heavy, "ListEvents": heavy, "ReadReplies": heavy, "ReadMetric": heavy, "GetSource": heavy,
-	"Submit": free, "RetryArray": free, "ReleaseJob": free, "Cancel": free, "Finish": free, "Share": free, "AmendJob": free, "Send": free, "ChangeJobs": free,
+	"Submit": free, "RetryArray": free, "ReleaseJob": free, "Cancel": free, "Finish": free, "ConfirmJob": free, "Share": free, "AmendJob": free, "Send": free, "ChangeJobs": free,
 }
 
 type share struct {

@@ -149,7 +149,7 @@ func TestRepliesFromTheLogEndWithSharing(t *testing.T) {
 	}
 	known := c.gateways[1].known // A node forgets all live jobs when it has missed some of the feed.
 	known.mu.Lock()
-	known.live.Delete(job)
+	known.live.Remove(job)
 	known.mu.Unlock()
 	for _, endpoint := range c.endpoints[:2] { // One of them has not seen the session write.
 		if err := read(c.client(bobsToken.Token, endpoint), 0); connect.CodeOf(err) != connect.CodeNotFound {

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/tail"
-	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 const (
@@ -42,7 +42,7 @@ type sieve struct {
 	// judging has each job's batch that is being sifted, and next the replies behind that.
 	judging, next map[uint64]*heldReplies
 	bytes         int
-	refusedAt     *uplink.Recent[uint64, time.Time]
+	refusedAt     *simplelru.LRU[uint64, time.Time]
 }
 
 // heldReplies are some replies of one job.
@@ -60,9 +60,10 @@ type heldReplies struct {
 }
 
 func newSieve(ctx context.Context, judge judge, session uint64, account tail.Account, wake chan<- struct{}) *sieve {
+	refusedAt, _ := simplelru.NewLRU[uint64, time.Time](1<<10, nil) // The size is positive.
 	return &sieve{
 		ctx: ctx, judge: judge, session: session, account: account, wake: wake,
-		judging: map[uint64]*heldReplies{}, next: map[uint64]*heldReplies{}, refusedAt: uplink.NewRecent[uint64, time.Time](1 << 10),
+		judging: map[uint64]*heldReplies{}, next: map[uint64]*heldReplies{}, refusedAt: refusedAt,
 	}
 }
 
@@ -140,7 +141,7 @@ func (s *sieve) settle(held *heldReplies) ([]*reprisev1.Reply, error) {
 	case held.err != nil: // With any other code, a stranger's unreadable history would end the session.
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("it is not known whether the session hears job %d; listen again: %w", job, held.err))
 	case len(held.heard) == 0:
-		s.refusedAt.Put(job, time.Now())
+		s.refusedAt.Add(job, time.Now())
 	case held.dropped != nil:
 		return nil, tail.ErrOverflow
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/api/signon"
 	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 

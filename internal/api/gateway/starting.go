@@ -14,6 +14,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/hosting"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -77,6 +78,7 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 	g.markStarting(ctx, jobs...)
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()
+	present := g.presentEpoch(ctx)
 	var looks errgroup.Group
 	looks.SetLimit(statesAtOnce)
 	for i, job := range jobs {
@@ -84,7 +86,7 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 			continue
 		}
 		looks.Go(func() error {
-			jobs[i] = g.withAwaited(ctx, job)
+			jobs[i] = g.withAwaited(ctx, job, present)
 			return nil
 		})
 	}
@@ -92,10 +94,10 @@ func (g *Gateway) showStates(ctx context.Context, jobs []*reprisev1.Job) {
 }
 
 // withAwaited says what a running job waits for, if its own log or state has to tell, and any state to show in place of running.
-func (g *Gateway) withAwaited(ctx context.Context, job *reprisev1.Job) *reprisev1.Job {
+func (g *Gateway) withAwaited(ctx context.Context, job *reprisev1.Job, present func() (model.Epoch, error)) *reprisev1.Job {
 	shown := proto.CloneOf(job)
 	if g.scripts.mayHave(job) {
-		last, confirmed := g.scriptState(ctx, job)
+		last, confirmed := g.runningScript(ctx, job, present)
 		shown.Unconfirmed = !confirmed
 		switch awaited, needsRunner := last.interruption(job.Id), strings.HasPrefix(job.WaitingFor, hosting.Awaited); {
 		case awaited != "" && needsRunner:
@@ -132,7 +134,10 @@ func (g *Gateway) markStarting(ctx context.Context, jobs ...*reprisev1.Job) []*r
 		if job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING {
 			continue
 		}
-		if job.Unstarted {
+		if job.Setback == reprisev1.Setback_SETBACK_SUSPENDED {
+			jobs[i] = proto.CloneOf(job)
+			jobs[i].ShownState, jobs[i].WaitingFor = "waiting", grid.DescribeSuspension(job.Id) // Released clients fail on a new word.
+		} else if job.Unstarted {
 			jobs[i] = proto.CloneOf(job)
 			jobs[i].ShownState = shownPlan(job)
 		} else if awaited := word().awaitedBy(job); awaited != "" && job.StartEpoch > begun() {

@@ -68,7 +68,8 @@ func brief(job *reprisev1.Job) *reprisev1.Job {
 	return &reprisev1.Job{
 		Id: job.Id, Owner: job.Owner, State: job.State, Reason: job.Reason, ShownState: job.ShownState, WaitingFor: job.WaitingFor, Queue: job.Queue, Faults: job.Faults,
 		SubmittedAt: job.SubmittedAt, EndedAt: job.EndedAt, Mismatch: job.Mismatch, Expired: job.Expired, Unconfirmed: job.Unconfirmed,
-		Spec: &reprisev1.JobSpec{Name: job.Spec.GetName(), Group: job.Spec.GetGroup(), Parts: job.Spec.GetParts(), Tags: job.Spec.GetTags()},
+		Parent: job.Parent, Index: job.Index,
+		Spec: &reprisev1.JobSpec{Name: job.Spec.GetName(), Group: job.Spec.GetGroup(), Parts: job.Spec.GetParts(), Tags: job.Spec.GetTags(), Array: job.Spec.GetArray()},
 	}
 }
 

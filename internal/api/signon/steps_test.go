@@ -1,16 +1,20 @@
 package signon_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/api/signon"
 	"github.com/reprise-grid/reprise/internal/api/signon/signontest"
 	"github.com/reprise-grid/reprise/internal/cli/login"
 	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 func TestRenewalsThroughAnOutageAndALostGroup(t *testing.T) {
@@ -52,6 +56,32 @@ func TestRenewalsThroughAnOutageAndALostGroup(t *testing.T) {
 		if err := renew(0, false); !errors.Is(err, signon.ErrRefused) || len(step.Person.Projects) > 0 || p.Unseal(step.Token, "key") != "" {
 			t.Errorf("without a group: %v, %v", step, err)
 		}
+	}
+}
+
+func TestWhatALoginJournalsYieldsNoTokenWithoutItsClientsKey(t *testing.T) {
+	idp, ctx := signontest.Start(t), t.Context()
+	idp.Set(signontest.Person{Subject: "1", Name: "ada"})
+	p := signon.New(signon.Settings{Issuer: idp.Issuer, ClientID: signontest.ClientID, Researchers: []string{"*"}}, 0, 0)
+	request, err := login.Identity(ctx, p.Describe(), login.Options{Browser: true, Tell: t.Logf, Open: func(link string) { signontest.Visit(ctx, link, "1") }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Hash, request.Renewal = make([]byte, 32), pki.NewRenewalKey()
+	step, err := p.LogIn(ctx, request, nameless)
+	if err != nil {
+		t.Fatal(err)
+	}
+	journaled, _ := proto.Marshal(step)
+	for name, secret := range map[string]string{
+		"refresh token": request.RefreshToken, "ID token": request.IdToken, "access token": request.AccessToken, "renewal key": request.Renewal,
+	} {
+		if bytes.Contains(journaled, []byte(secret)) {
+			t.Errorf("the journal gets the %s", name)
+		}
+	}
+	if p.Unseal(step.Token, request.Renewal) != request.RefreshToken || p.Unseal(step.Token, pki.NewRenewalKey()) != "" {
+		t.Error("the refresh token does not open with just its own key")
 	}
 }
 

@@ -30,10 +30,12 @@ func TestRunsAreFoundByTheirFieldsAndDrawnOnSharedAxes(t *testing.T) {
 	b.sees("tr", "mol="+markup)
 	b.visit("jobs?text=" + url.QueryEscape("rate > 1"))
 	b.sees(".error", `there is no field "rate"`)
+	b.visit("jobs?text=" + url.QueryEscape("mol="+markup))
+	b.until(`document.querySelectorAll("tbody tr").length == 3`)
 	b.visit("jobs?text=" + url.QueryEscape("tags.mol ~ lih and args.rate > 1"))
 	b.until(`document.querySelectorAll("tbody tr").length == 2`)
 	b.click("a", "Compare these 2")
-	b.sees("figcaption", "energyjob 3: 1.5 · job 2: 1")
+	b.sees("figcaption", "energyjob 3 ends at 1.5 · job 2 ends at 1")
 	b.sees("tr", `mol=`+markup+`{"rate": 3}3`)
 	b.shoot("compare")
 	b.choose("By seconds since submission")
@@ -48,7 +50,7 @@ func TestAComparisonGivesTrueEndsAndSaysWhatItLeavesOut(t *testing.T) {
 	finish(t, c.Client, "diverges", "def main(args): emit_each('energy', [0.2, float('nan')])")
 	finish(t, c.Client, "wide", "def main(args):\n    for n in range(24): emit('theta%d' % n, n)\n    emit('energy', 1)")
 	b := browse(t, c, "compare?jobs=1,2,3")
-	b.sees("figcaption", "energyjob 1: -5 · job 2: NaN (1 not finite) · job 3: not plotted")
+	b.sees("figcaption", "energyjob 1 ends at -5 · job 2 ends at NaN (1 not finite) · job 3: not plotted")
 	b.sees(".empty", "Only job 3's first 24 names are plotted")
 }
 

@@ -14,9 +14,9 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/search"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 // admittedWithin is far longer than a submission waits to become a job.

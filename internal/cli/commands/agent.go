@@ -32,6 +32,6 @@ func newAgentCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&agent.Cluster, "cluster", config.FileName, "the cluster's configuration file")
 	command.Flags().BoolVar(&agent.Standby, "standby", false, standbyHelp)
-	command.Flags().DurationVar(&agent.StopsWithin, "stops-within", 0, "how long the equipment may go on after a command is cancelled, or this agent dies (default: a standby waits for the window's end)")
+	command.Flags().DurationVar(&agent.StopsWithin, "stops-within", 0, "how long the equipment may go on after a command is cancelled, or this agent dies (default: the next agent waits for the window's end)")
 	return command
 }

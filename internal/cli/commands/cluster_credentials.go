@@ -184,7 +184,7 @@ func updateClientFiles(_ context.Context, f folder, paths []string) (string, err
 		other, err := client.LoadConfig(path)
 		if err == nil && other.CA != own.CA && !slices.ContainsFunc(own.ClusterKeys(), func(key ed25519.PublicKey) bool { return key.Equal(other.ClusterKey) }) &&
 			!slices.ContainsFunc(other.Endpoints, func(endpoint string) bool { return slices.Contains(own.Endpoints, endpoint) }) {
-			err = fmt.Errorf("%s is for another cluster, and is left as it is", path)
+			err = fmt.Errorf("%s is for another cluster, and is left as it is; if this one was restored from that, first correct the file's endpoints", path)
 		}
 		if err == nil {
 			other.CA, other.ClusterKey, other.FormerClusterKeys = own.CA, own.ClusterKey, own.FormerClusterKeys

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/local"
@@ -178,24 +177,6 @@ func (f folder) addJournal(ctx context.Context, hosts []string, replaced model.N
 	return id, f.live.AwaitReady(ctx, id, time.Time{})
 }
 
-// addLaneFor keeps a cluster at the default number of data lanes, if that is what it had without a new journal node. It returns their number.
-func (f folder) addLaneFor(ctx context.Context, added model.NodeID) (int, error) {
-	status, err := f.live.Status(ctx)
-	if err != nil {
-		return 0, err
-	}
-	suits := func(without model.NodeID) int {
-		return config.DefaultLanes(slices.DeleteFunc(slices.Clone(f.Journals), func(j config.Journal) bool {
-			return config.ID(j.Name) == without || !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == j.Name && !n.Drained })
-		}), f.Workers, runtime.GOMAXPROCS(0))
-	}
-	lanes, wanted := len(status.Lanes)-1, suits(0)
-	if lanes != suits(added) || lanes == wanted {
-		return lanes, nil
-	}
-	return wanted, f.live.Change(ctx, lanesRequest(uint32(wanted)))
-}
-
 func (f folder) remove(ctx context.Context, id, successor model.NodeID) error {
 	exposure := f.exposure(ctx, id)
 	if err := f.live.Remove(ctx, id, successor); err != nil {
@@ -279,7 +260,6 @@ func newMemberCommands() []*cobra.Command {
 		Use:   "add-journal [HOST[:PORT]]",
 		Short: "Add a journal node, and give it its share of the lanes",
 		Long: "Add a journal node on HOST, wait until you have started it there, and balance the lanes.\n" +
-			"A cluster that has the default number of lanes for its machines gets another when they allow one.\n" +
 			"In a cluster from `reprise up`, leave HOST out: the node is started on this machine.",
 		Example: "  reprise cluster add-journal --dir grid j4.example.org",
 		Args:    cobra.MaximumNArgs(1),
@@ -288,11 +268,7 @@ func newMemberCommands() []*cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		lanes, err := f.addLaneFor(ctx, id)
-		if err != nil {
-			return "", err
-		}
-		return fmt.Sprintf("Added %s. Data lanes: %d.", id, lanes), f.live.Change(ctx, balanceRequest)
+		return fmt.Sprintf("Added %s.", id), f.live.Change(ctx, balanceRequest)
 	})
 	drain := patient(&cobra.Command{Use: "drain NODE", Short: "Move a worker's shards, a journal node's replicas or an agent's windows to others", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, cluster operator.Cluster, args []string) (string, error) {

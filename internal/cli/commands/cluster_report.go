@@ -11,10 +11,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/format"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/overview"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 // Without --all, the report has at most so many lines of each kind.
@@ -75,7 +75,7 @@ func paragraph(form string, texts []string) string {
 func problemSection(status *reprisev1.GetClusterResponse, all bool) string {
 	if len(status.Problems) == 0 {
 		return "No problems."
-	} else if all || len(status.Causes) == 0 { // An earlier release gives no causes.
+	} else if all {
 		return "Problems:\n" + paragraph("  %s", status.Problems)
 	}
 	// Every cause is worth more than any effect.

@@ -14,8 +14,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/gateway"
-	"github.com/reprise-grid/reprise/internal/cli/format"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 const (

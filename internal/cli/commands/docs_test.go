@@ -63,3 +63,11 @@ func TestNoFlagTakesAQuotedCommandForItsValue(t *testing.T) {
 		})
 	}
 }
+
+func TestHelpShowsOnlyCommandsThatExist(t *testing.T) {
+	for pending := []*cobra.Command{newRootCommand()}; len(pending) > 0; pending = append(pending[1:], pending[0].Commands()...) {
+		if unknown := unknownWords(pending[0].Long + "\n" + pending[0].Example); unknown != nil {
+			t.Errorf("the help of %s shows %q", pending[0].CommandPath(), unknown)
+		}
+	}
+}

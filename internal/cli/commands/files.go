@@ -1,11 +1,9 @@
 package commands
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -69,20 +67,7 @@ func (o *outputFile) write(fill func(*os.File) error) error {
 	} else if err == nil && info.Size() > 0 && !o.force {
 		return fmt.Errorf("%s exists; choose another name, or replace it with --force", o.path)
 	}
-	target := replace.Target(o.path)
-	file, err := os.CreateTemp(filepath.Dir(target), ".reprise-*.partial")
-	if err != nil {
-		return fmt.Errorf("cannot write %s: %w", o.path, errors.Unwrap(err))
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if err := fill(file); err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	return replace.Rename(file.Name(), target)
+	return replace.Stream(replace.Target(o.path), fill)
 }
 
 // assignment splits NAME=VALUE.

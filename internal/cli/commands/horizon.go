@@ -14,10 +14,10 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/format"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/history/search"
+	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 const (
@@ -34,7 +34,7 @@ func newHoldCommand() *cobra.Command {
 	return amendingCommand(&cobra.Command{
 		Use:     "hold JOB",
 		Short:   "Keep a job's log, replay and files when older history is deleted",
-		Example: "  reprise hold 7\n  reprise jobs --where hold=true",
+		Example: "  reprise hold 7\n  reprise jobs 'hold = true'",
 		Args:    cobra.ExactArgs(1),
 	}, func(_ context.Context, _ remote, request *reprisev1.AmendJobRequest, _ []string) error {
 		request.Hold = new(true)

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/format"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 func newInspectCommand() *cobra.Command {

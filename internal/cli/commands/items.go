@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/study"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 

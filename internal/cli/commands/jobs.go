@@ -13,9 +13,10 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/history/search"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/script"
+	"github.com/reprise-grid/reprise/internal/script/packages"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -196,6 +197,7 @@ func describeJob(job *reprisev1.Job) *table {
 	t.detail("owner", job.Owner)
 	if m := record.ManifestOf(job.Spec); m != nil {
 		t.detail("script", m.CommandLine())
+		t.detail("requirements", packages.Requirements(m.Requirements).Brief())
 		t.detail("continues job", nonZero(m.Continues))
 	}
 	t.detail("continues job", nonZero(job.Spec.GetContinues()))
@@ -214,6 +216,7 @@ func describeJob(job *reprisev1.Job) *table {
 		t.detail("history", "on hold")
 	}
 	t.detail("waiting for", job.WaitingFor)
+	t.detail("set back", describeSetback(job))
 	describePlace(t, job.Queue)
 	describePlan(t, job)
 	t.detail("behind", job.Behind)

@@ -72,6 +72,9 @@ func newNodeCommand() *cobra.Command {
 			if skew != "" {
 				options.Skew, options.SkewFile = node.SkewFrom(ctx, skew), skew
 			}
+			if python := aerOf(options.Cluster, options.ID); python != "" {
+				return runAerAgent(ctx, command, python, options)
+			}
 			return runNode(ctx, command, options)
 		},
 	}
@@ -108,6 +111,8 @@ func machineFlags(command *cobra.Command, options *node.Options) {
 	flags.Uint32Var(&options.Runner.Cores, "cores", 0, "the cores that a runner offers (default: all that it may use)")
 	flags.Var((*mebibytes)(&options.Runner.MemoryMiB), "memory", "the memory that a runner offers, such as 64G (default: three quarters, or half beside a local cluster)")
 	flags.StringToStringVar(&options.Runner.Environments, "env", nil, "a runner's Python environment, as `NAME=INTERPRETER`; default is python3 unless it is named")
+	flags.StringVar(&options.Runner.PackageIndex, "package-index", "", "the `URL` of the index from which a runner installs scripts' packages, or the whole path of a folder of wheels (default: as in the configuration)")
+	flags.Var((*mebibytes)(&options.Runner.PackageCacheMiB), "package-cache", "the disk space in which a runner keeps those (default: 20G)")
 	flags.StringVar(&options.Runner.Owner, "owner", "", "the only `researcher` whose scripts a runner takes if it has no sandbox (default: operator)")
 }
 

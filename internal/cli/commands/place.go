@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 // What the debugger's commands share: the notation for places and pids, and the layout of events.

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 // printer writes a command's result as text or as JSON, and its progress to standard error.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 )
@@ -66,7 +66,8 @@ func newCommandsCommand() *cobra.Command {
 		Use:   "commands JOB|EVIDENCE",
 		Short: "List what a job sent to devices, and all that came back",
 		Long: "List every command of a job in full: its program and inputs, its outcome and streamed results, and the device's\n" +
-			"settings. The job need not have emitted any of it. With --json or --out, each command is one line of JSON.\n" +
+			"settings. The job need not have emitted any of it. A sweep's rows are shown as counts.\n" +
+			"With --json or --out, each command is one line of JSON, which has the single shots too.\n" +
 			"Given an evidence file, it contacts no cluster.",
 		Example: "  reprise commands 7\n  reprise commands 7 --out commands.jsonl\n  reprise commands vqe.evidence --json | jq .value.counts",
 	}, func(ctx context.Context, r remote, job uint64, _ []string) error {
@@ -87,12 +88,17 @@ func newCommandsCommand() *cobra.Command {
 
 func (p *printer) showCommands(file *outputFile, each func(func(*reprisev1.Command) error) error) error {
 	if file.path == "" {
-		return each(func(c *reprisev1.Command) error { return p.recorded(c, format.Message(c), describeCommand(c)+"\n") })
+		return each(func(c *reprisev1.Command) error {
+			if p.json() {
+				return p.recorded(c, withCounts(c), "")
+			}
+			return p.recorded(c, nil, describeCommand(c)+"\n")
+		})
 	}
 	count := 0
 	err := file.write(func(f *os.File) error {
 		lines := bufio.NewWriter(f)
-		if err := each(func(c *reprisev1.Command) error { count++; return writeJSON(lines, format.Message(c)) }); err != nil {
+		if err := each(func(c *reprisev1.Command) error { count++; return writeJSON(lines, withCounts(c)) }); err != nil {
 			return err
 		}
 		return lines.Flush()
@@ -103,7 +109,7 @@ func (p *printer) showCommands(file *outputFile, each func(func(*reprisev1.Comma
 	return p.result(object("file", file.path, "commands", count), fmt.Sprintf("Wrote %d commands to %s.", count, file.path))
 }
 
-// describeCommand cuts nothing short. It is empty for nil.
+// describeCommand shows rows as their counts, and cuts nothing else short. It is empty for nil.
 func describeCommand(c *reprisev1.Command) string {
 	if c == nil {
 		return ""
@@ -126,10 +132,24 @@ func describeCommand(c *reprisev1.Command) string {
 	add("request", format.Payload(c.Request))
 	add("settings", format.Payload(c.Settings))
 	for _, result := range c.Streamed {
-		add("streamed", format.Payload(result))
+		if text := result.GetJson(); strings.Contains(text, `"row"`) {
+			add(describeRow("streamed", []byte(text)))
+		} else {
+			add("streamed", format.Payload(result))
+		}
 	}
-	add("ended", c.EndedAt)
-	add("value", format.Payload(c.Value))
+	if shots, counts := countsOfShots(c.Streamed); shots > 0 {
+		add("counts", describeCounts(shots, counts))
+	}
+	rows, isSweep := rowsIn(c.Value)
+	for _, row := range rows {
+		if isSweep {
+			add(describeRow("value", row))
+		}
+	}
+	if add("ended", c.EndedAt); !isSweep {
+		add("value", format.Payload(c.Value))
+	}
 	add("error", c.Error)
 	if c.Noisy {
 		add("noisy", true)

@@ -17,14 +17,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/format"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
@@ -190,7 +190,7 @@ func (o *replayOptions) placement(inProcesses bool) (replay.Options, error) {
 // checkpoint resolves --from.
 func (o *replayOptions) checkpoint(ctx context.Context, src history.Source, horizon model.Epoch) (model.Epoch, error) {
 	if o.from == "latest" {
-		return operator.CheckpointBefore(ctx, src, model.Epoch(math.MaxUint64))
+		return history.CheckpointBefore(ctx, src, model.Epoch(math.MaxUint64))
 	}
 	wanted, err := strconv.ParseUint(o.from, 10, 63)
 	if err != nil {
@@ -198,9 +198,9 @@ func (o *replayOptions) checkpoint(ctx context.Context, src history.Source, hori
 	} else if wanted == 0 {
 		return horizon, nil
 	}
-	from, err := operator.CheckpointBefore(ctx, src, model.Epoch(wanted+1))
+	from, err := history.CheckpointBefore(ctx, src, model.Epoch(wanted+1))
 	if err == nil && uint64(from) != wanted {
-		err = fmt.Errorf("there is no checkpoint at epoch %d; use --from %d, or choose one from `reprise checkpoint --list`", wanted, from)
+		err = fmt.Errorf("no checkpoint at epoch %d is kept for replay; use --from %d, or choose one from `reprise checkpoint --list`", wanted, from)
 	}
 	return from, err
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
 	"github.com/reprise-grid/reprise/internal/replay/rerun"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -38,10 +38,11 @@ func newRerunCommand() *cobra.Command {
 			"No device is touched and no job is made. It goes on while the program asks for the commands that the job\n" +
 			"sent. At the first that differs, or has no recorded outcome, it stops and shows both. It has the job's seed\n" +
 			"and, unless you change them, its arguments. Given an evidence file, it contacts no cluster.\n\n" +
-			"A Python script runs here, and needs no --program. Unless it is your own, it runs in a sandbox.\n\n" +
+			"A Python script runs here, and needs no --program. Unless it is your own, it runs in a sandbox.\n" +
+			"With --pdb, it runs under Python's debugger, which reads its commands from standard input.\n\n" +
 			"With --continue, it starts a new job, which borrows the outcomes that match and then books real time.\n\n" +
 			"The exit code is 1 unless the program succeeds.",
-		Example: "  reprise rerun 6\n  reprise rerun 7 --program vqe_h2.star\n  reprise rerun vqe.evidence --program vqe_h2.star --json\n" +
+		Example: "  reprise rerun 6\n  reprise rerun 6 --pdb --at-command 12\n  reprise rerun 7 --program vqe_h2.star\n  reprise rerun vqe.evidence --program vqe_h2.star --json\n" +
 			"  reprise rerun 7 --program vqe_h2.star --arg iterations=30 --continue --wait",
 	}, o.onCluster, o.offline)
 	command.Args = func(command *cobra.Command, args []string) error {
@@ -67,6 +68,9 @@ func newRerunCommand() *cobra.Command {
 
 // rerunRequest reads the program, and lays --arg over the job's own arguments.
 func (o *rerunOptions) rerunRequest(command *cobra.Command, job *reprisev1.Job) (*reprisev1.RerunRequest, error) {
+	if o.debugs() {
+		return nil, fmt.Errorf("job %d is no Python script's; `reprise inspect %d` shows a Starlark program's variables", job.Id, job.Id)
+	}
 	if o.program == "" || command.Flags().NArg() > 1 {
 		return nil, fmt.Errorf("job %d is no Python script's, so name the Starlark file with --program, and any arguments with --arg", job.Id)
 	}

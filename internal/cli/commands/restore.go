@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/format"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
@@ -24,6 +23,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/config"
 	"github.com/reprise-grid/reprise/internal/node/founding"
 	"github.com/reprise-grid/reprise/internal/node/local"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
@@ -31,7 +31,11 @@ type restoreCommand struct {
 	from, lineage, dir, data string
 	shape                    local.Shape
 	asJSON, partial, noCopy  bool
+	awaitCopy, finalize      bool
 }
+
+// copyFor is how long a restore copies history before it leaves the rest to the new cluster.
+const copyFor = 10 * time.Second
 
 func newRestoreCommand() *cobra.Command {
 	var r restoreCommand
@@ -41,7 +45,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Fill the journal nodes of a new cluster from an old cluster's archive, and say where its history ends.\n\n" +
 			"If DIR holds no cluster, this creates one for `reprise up`. For a cluster from `reprise init`, run it on\n" +
 			"each journal node's machine, naming that node, before any node starts.\n" +
-			"The old archive is only read. The new cluster needs one of its own, which gets a copy of the history.",
+			"The old archive is only read. The new cluster needs one of its own, which gets a copy of the history.\n" +
+			"If that takes over ten seconds, the cluster finishes it while it serves.",
 		Example: "  reprise restore --from /mnt/archive --dir drill && reprise up --dir drill\n" +
 			"  reprise restore --from 's3://grid?region=eu-west-1' --dir /etc/reprise journal-2",
 		RunE: r.run,
@@ -58,6 +63,11 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&r.partial, "partial", false, "if the archive lacks segments or files, save all that is left, and say what is gone")
 	// Saves the time and the room of a copy. Off, as the old cluster may delete what the new one reads: set it when that is gone for good. Gain not measured (journal/horizon.md).
 	flags.BoolVar(&r.noCopy, "no-copy", false, "go on reading the old archive, in place of copying its history to the new one")
+	// Frees the old archive at once. Off, as a long history then keeps the cluster down for hours: set it when the old one is about to go. Gain not measured (journal/restore-keeps-the-calendar.md).
+	flags.BoolVar(&r.awaitCopy, "wait-for-copy", false, "copy all of the history now, however long that takes")
+	// Keeps the calendar of a cluster that had the last release's rules. Off, as that release's nodes could then not join: set it when all are upgraded. It has no gain to measure.
+	flags.BoolVar(&r.finalize, "finalize", false, "put this release's rules in force, as finalizing an upgrade does")
+	command.MarkFlagsMutuallyExclusive("no-copy", "wait-for-copy")
 	flags.AddFlagSet(shapeFlags(&r.shape))
 	flags.IntVar(&r.shape.Runners, "runners", 1, "runners of Python scripts")
 	flags.Lookup("lanes").Usage = "data lanes (default: as many as the old cluster had)"
@@ -115,6 +125,10 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		options := restore.Options{
 			From: r.from, Lineage: r.lineage, Archive: cluster.ArchiveLocation(), Setting: cluster.Archive, Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
 			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial, Copy: !r.noCopy && i == len(names)-1,
+			Finalize: r.finalize,
+		}
+		if !r.awaitCopy {
+			options.CopyFor = copyFor
 		}
 		if end, err = restore.Node(command.Context(), options); err == nil {
 			err = restore.MarkFinished(options.Dir)
@@ -127,6 +141,14 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		fmt.Fprintln(command.ErrOrStderr(), "The earlier history stays in the old archive, and is lost if the old cluster deletes it. "+
 			"If that cluster runs, or may start again, give it `reprise horizon keep forever`, and do not move its horizon.")
 	}
+	if end.Copying {
+		fmt.Fprintln(command.ErrOrStderr(), "The history is long, so the cluster will finish copying it while it serves. "+
+			"Keep the old archive, and let no horizon move there, for as long as `reprise cluster` says so.")
+	}
+	if !end.Rules.KeepsCalendars() {
+		fmt.Fprintln(command.ErrOrStderr(), "This cluster has the last release's rules, which terminate every job that has booked a device. "+
+			"To keep the calendar, upgrade all its nodes, and restore into empty folders and a new archive with --finalize.")
+	}
 	at, hash := end.Time.Format(time.RFC3339Nano), hex.EncodeToString(end.Hash[:])
 	if r.asJSON {
 		result := map[string]any{"epoch": end.Epoch, "time": at, "hash": hash}
@@ -136,6 +158,9 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		if end.Unverified != nil {
 			result["unverified"] = end.Unverified
 		}
+		if end.Copying {
+			result["copying"] = true
+		}
 		if end.GivenUp != nil {
 			result["given_up"] = end.GivenUp
 		}
@@ -143,7 +168,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
 		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\n%sWhat the old cluster did after that is not in it.\n"+
-			"Repeat any later unshare, hold, revocation or removal of a node.\n%s",
+			"Repeat any later cancellation, unshare, hold, revocation or removal of a node.\n%s",
 		end.Epoch, at, hash, end.Unverified, end.GivenUp)
 	if err == nil && end.Losses != nil {
 		_, err = fmt.Fprint(command.OutOrStdout(), end.Losses)
@@ -172,6 +197,7 @@ func (r *restoreCommand) cluster(command *cobra.Command) (*config.Cluster, error
 	}
 	r.chooseProviders(command, old.Grid)
 	r.shape.Agent = agentsFor(old.Grid)
+	r.shape.MayGrow = r.shape.MayGrow || r.shape.Lanes == 0
 	if r.shape.Lanes = max(r.shape.Lanes, old.Lanes); r.shape.Archive == "" {
 		r.shape.Archive = "archive"
 	}

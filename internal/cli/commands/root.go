@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 )
 
 // Main runs the command with these arguments, and returns its exit code.
@@ -85,6 +85,7 @@ func newRootCommand() *cobra.Command {
 		newSendCommand(),
 		newCancelCommand(),
 		newFinishCommand(),
+		newConfirmCommand(),
 		newTagCommand(),
 		newShareCommand(),
 		newUnshareCommand(),

@@ -16,7 +16,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/format"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/script"
 )
 
@@ -50,7 +50,7 @@ func newSubmitCommand() *cobra.Command {
 func (o *submitOptions) command(command *cobra.Command, complete func(*cobra.Command, *reprisev1.SubmitRequest) error) *cobra.Command {
 	command.Args = o.script.checkArguments
 	connected(command, func(ctx context.Context, r remote, args []string) error {
-		request, bundle, err := o.submission(command, args)
+		request, bundle, err := o.submission(ctx, r, args)
 		if err != nil {
 			return err
 		} else if err := complete(command, request); err != nil {
@@ -124,7 +124,8 @@ func (r remote) patient() *client.Client {
 }
 
 // submission returns a bundle if the file is a script.
-func (o *submitOptions) submission(command *cobra.Command, args []string) (request *reprisev1.SubmitRequest, bundle *script.Bundle, err error) {
+func (o *submitOptions) submission(ctx context.Context, r remote, args []string) (request *reprisev1.SubmitRequest, bundle *script.Bundle, err error) {
+	command := r.command
 	policy, known := reprisev1.OnFault_value["ON_FAULT_"+strings.ToUpper(strings.ReplaceAll(o.onFault, "-", "_"))]
 	if !known {
 		return nil, nil, fmt.Errorf("--on-fault %q is not retry, abort or abort_owner", o.onFault)
@@ -144,7 +145,7 @@ func (o *submitOptions) submission(command *cobra.Command, args []string) (reque
 		o.spec.Seed = zeroSeed
 	}
 	if isScript(args[0]) {
-		request, bundle, err = o.script.request(command, args, &o.spec)
+		request, bundle, err = o.script.request(ctx, r, args, &o.spec)
 	} else {
 		request, err = o.request(command, args[0])
 	}

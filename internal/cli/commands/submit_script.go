@@ -46,7 +46,7 @@ func (o *hostingOptions) addTo(command *cobra.Command) {
 	command.Flags().AddFlagSet(o.flags)
 }
 
-// isScript is true of a notebook too, which is then told how to become one.
+// isScript is true of a notebook too.
 func isScript(path string) bool {
 	return slices.Contains([]string{".py", ".ipynb"}, strings.ToLower(filepath.Ext(path)))
 }
@@ -57,7 +57,7 @@ func (o *hostingOptions) checkArguments(command *cobra.Command, args []string) (
 		if python && slices.Contains(programFlags, flag.Name) {
 			err = fmt.Errorf("--%s is for a Starlark program, and not for a Python script", flag.Name)
 		} else if !python && o.flags.Lookup(flag.Name) != nil {
-			err = fmt.Errorf("--%s is for a Python script, whose name ends in .py", flag.Name)
+			err = fmt.Errorf("--%s is for a Python script, whose name ends in .py or .ipynb", flag.Name)
 		}
 	})
 	switch {
@@ -71,12 +71,15 @@ func (o *hostingOptions) checkArguments(command *cobra.Command, args []string) (
 	return o.checkScript(command, args)
 }
 
-func (o *hostingOptions) request(command *cobra.Command, args []string, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, *script.Bundle, error) {
-	bundle, err := o.pack(args)
+func (o *hostingOptions) request(ctx context.Context, r remote, args []string, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, *script.Bundle, error) {
+	bundle, err := o.pack(ctx, r, args, true)
+	if err == nil && len(bundle.Manifest.Requirements) > 0 {
+		err = o.chooseRunners(ctx, r)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if !command.Flags().Changed("cores") {
+	if !r.command.Flags().Changed("cores") {
 		o.needs.Cores = uint32(o.threads)
 	}
 	o.needs.Seconds, spec.Hosting = uint32(math.Ceil(o.limit.Seconds())), &o.needs
@@ -87,6 +90,11 @@ func (o *hostingOptions) request(command *cobra.Command, args []string, spec *re
 
 // submit also gives the job a script's files, unless the bundle is nil.
 func (o *hostingOptions) submit(ctx context.Context, r remote, request *reprisev1.SubmitRequest, bundle *script.Bundle) (*reprisev1.Job, error) {
+	if bundle != nil {
+		if err := script.CheckFormat(ctx, r.patient(), &bundle.Manifest); err != nil {
+			return nil, err
+		}
+	}
 	job, err := r.patient().Submit(ctx, request)
 	if err != nil || bundle == nil || client.Final(job.State) {
 		return job, err
@@ -107,6 +115,10 @@ func (o *hostingOptions) submit(ctx context.Context, r remote, request *reprisev
 	err = script.Upload(ctx, r.api, job.Id, bundle, script.Options{Progress: r.bar})
 	// After any other failure, the same request can complete the upload.
 	if script.RefusalOf(err) != nil {
+		// The job of a repeated request has its files, and may just have ended.
+		if latest, failure := r.api.Job(ctx, job.Id); failure == nil && client.Final(latest.State) {
+			return latest, nil
+		}
 		_, failure := r.api.Cancel(ctx, job.Id)
 		return nil, errors.Join(fmt.Errorf("job %d is cancelled: %w", job.Id, err), failure)
 	} else if err == nil && job.Unstarted {

@@ -24,7 +24,7 @@ const (
 func shapeFlags(shape *local.Shape) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("shape", pflag.ContinueOnError)
 	flags.IntVar(&shape.Replicas, "replicas", 0, "replicas of each lane (default 3; 5 is recommended in production)")
-	flags.IntVar(&shape.Lanes, "lanes", 0, "data lanes (default: one for every 48 workers or three journal machines, or on a single machine, every 24 cores)")
+	flags.IntVar(&shape.Lanes, "lanes", 0, "a fixed number of data lanes (default: one for every three workers up to eight, and more as the load grows; on a single machine, one for every 24 cores)")
 	flags.Uint16Var(&shape.Zones, "zones", 0, "deal the nodes of each kind to zone-1 to zone-`N` in turn")
 	flags.IntVar(&shape.Workers, "workers", 0, "workers (default 3)")
 	flags.StringSliceVar(&shape.Providers, "providers", local.DefaultProviders, "providers of simulated devices")
@@ -38,13 +38,14 @@ func shapeFlags(shape *local.Shape) *pflag.FlagSet {
 
 func newUpCommand() *cobra.Command {
 	var (
-		dir    string
-		detach bool
-		shape  local.Shape
+		dir, aer string
+		detach   bool
+		shape    local.Shape
 	)
 	sizing := shapeFlags(&shape)
 	sizing.IntVar(&shape.Journals, "journals", 0, "journal nodes (default 3)")
 	sizing.IntVar(&shape.Runners, "runners", 1, "runners of Python scripts")
+	sizing.StringVar(&shape.PackageIndex, "package-index", "", "the `URL` of the index from which runners install scripts' packages, or the whole path of a folder of wheels")
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster on this machine",
@@ -52,16 +53,20 @@ func newUpCommand() *cobra.Command {
 			"The first time, this picks free ports and creates the cluster's credentials and DIR/client.json.\n" +
 			"Later it starts whichever of the same cluster's nodes are not running. To upgrade, run the new release's\n" +
 			"`reprise cluster restart`, and then `reprise cluster finalize`.",
-		Example: "  reprise up --detach\n  reprise up --dir /srv/grid --replicas 5 --workers 8 --detach",
+		Example: "  reprise up --detach\n  reprise up --aer --detach\n  reprise up --dir /srv/grid --replicas 5 --workers 8 --detach",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			python, err := pythonWithAer(command.Context(), aer)
+			if err != nil {
+				return err
+			}
 			cluster, err := local.Open(dir)
 			if errors.Is(err, fs.ErrNotExist) {
 				cluster, err = local.Create(dir, shape)
 			} else if err == nil {
 				sizing.VisitAll(func(flag *pflag.Flag) {
 					if flag.Changed {
-						fmt.Fprintf(command.ErrOrStderr(), "--%s sizes only a new cluster; this one follows %s\n", flag.Name, cluster.Path())
+						fmt.Fprintf(command.ErrOrStderr(), "--%s applies only to a new cluster; `reprise cluster --help` shows how to change this one's nodes and lanes, and its settings are in %s\n", flag.Name, cluster.Path())
 					}
 				})
 			}
@@ -69,18 +74,22 @@ func newUpCommand() *cobra.Command {
 				return err
 			}
 			cluster.Detach = detach
-			return up(command, cluster)
+			return up(command, cluster, python)
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", defaultClusterDir, "the cluster's folder")
 	// Frees the terminal. Off, so that no nodes are left running unnoticed: set it in scripts, and end with reprise down. Gain not
 	// measured, and no journal entry covers it.
 	command.Flags().BoolVar(&detach, "detach", false, "return once the cluster is ready, and leave it running")
+	// Off, as it needs Python with Qiskit Aer, and its shots take longer than the other devices' (journal/a-wide-noisy-device.md).
+	command.Flags().StringVar(&aer, "aer", "", "add aer/q0, a noisy device of 156 qubits, which this `PYTHON` simulates with Qiskit Aer")
+	command.Flags().Lookup("aer").NoOptDefVal = "python3"
 	command.Flags().AddFlagSet(sizing)
 	return command
 }
 
-func up(command *cobra.Command, cluster *local.Cluster) error {
+// up starts a cluster. With a Python, it also gives it a device that Aer simulates.
+func up(command *cobra.Command, cluster *local.Cluster, python string) error {
 	ctx, cancel := context.WithTimeout(command.Context(), startLimit)
 	defer cancel()
 	if err := cluster.CheckData(); err != nil {
@@ -93,6 +102,9 @@ func up(command *cobra.Command, cluster *local.Cluster) error {
 		return err
 	}
 	if err := cluster.Start(ctx); err != nil {
+		return err
+	}
+	if err := addAer(ctx, cluster, python); err != nil {
 		return err
 	}
 	for _, problem := range cluster.ClocksAhead(ctx) {

@@ -10,10 +10,11 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/format"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
+	"github.com/reprise-grid/reprise/internal/platform/format"
+	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 // shownChanges bounds the table of changed jobs. JSON has them all.
@@ -74,7 +75,7 @@ func (r remote) whatIf(ctx context.Context, request *reprisev1.WhatIfRequest, pr
 		return nil, err
 	}
 	through := cmp.Or(model.Epoch(request.ThroughEpoch), head.Chained)
-	verdicts, err := operator.Containment(ctx, src, faults[0], through, progress)
+	verdicts, err := replay.WhatIfBothWays(ctx, src, faults[0], replay.WhatIfOptions{Through: through, Progress: progress})
 	return debugger.Counterfactual(request.Fault, through, verdicts, func(*reprisev1.Job) bool { return true }), err
 }
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/cli/format"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
+	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
 
@@ -67,7 +67,7 @@ func (d *demo) replay(ctx context.Context) error {
 
 func (d *demo) containment(ctx context.Context) error {
 	d.step("Replaying it twice more, with the fault deleted")
-	verdicts, err := operator.Containment(ctx, operator.History(d.api), d.fault, d.lastEpoch, nil)
+	verdicts, err := replay.WhatIfBothWays(ctx, operator.History(d.api), d.fault, replay.WhatIfOptions{Through: d.lastEpoch})
 	if err != nil {
 		return err
 	}

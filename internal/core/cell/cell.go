@@ -50,6 +50,7 @@ type Env struct {
 	rares    []*rareEffect
 	blocks   spareBlocks
 	bodies   [][]byte
+	undo     *undo
 }
 
 const (
@@ -85,7 +86,8 @@ type job struct {
 	program *Program
 	m       *vm.Machine
 	// held says that no process may run before the grid says go.
-	held bool
+	held    bool
+	setback setback
 	// copiesPaidAt is when a public service will have paid for a copy for each call so far. The latest takes copyPrice to pay for.
 	copiesPaidAt, copyPrice model.Time
 	settings
@@ -194,7 +196,7 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 		switch {
 		case c.ending != nil:
 			c.windDown()
-		case c.runnable() && !c.throttled() && c.loan.missing == 0 && !c.held:
+		case c.runnable() && !c.throttled() && c.loan.missing == 0 && !c.stands():
 			c.advance(fuel - used)
 		case len(c.loan.due) > 0:
 			c.takeBorrowed()
@@ -202,7 +204,9 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 			c.takeInput()
 		case c.phase != accepting && c.advanceDrain():
 		default:
-			c.flush()
+			if !c.mayGather() {
+				c.Flush()
+			}
 			return used, true
 		}
 		used += max(c.spent()-before, fuelVisit)
@@ -233,7 +237,7 @@ func (c *Cell) Wake() model.Time {
 	}
 	if c.loan.missing > 0 {
 		sooner(c.loan.deadline)
-	} else if c.runnable() && !c.held {
+	} else if c.runnable() && !c.stands() {
 		sooner(max(c.solventAt(), c.restsUntil()))
 	}
 	return wake

@@ -71,12 +71,12 @@ func (c *Cell) issue(handle uint64, cmd *command) {
 
 // refuseCommand logs that a command was never sent, and gives it its outcome.
 func (c *Cell) refuseCommand(id, handle uint64, cmd *command, reason reprisev1.Reason) {
-	c.logRejection(&reprisev1.Rejection{Process: cmd.process, Kind: kindResult, Sender: id, Tag: int64(cmd.id), Reason: reason})
+	c.logRejection(&reprisev1.Rejection{Process: cmd.process, Kind: kindResult, Sender: id, Tag: int64(cmd.id), Reason: c.doubted(reason)})
 	c.settle(cmd, c.failure(id, handle, cmd, reason))
 }
 
 func (c *Cell) failure(id, handle uint64, cmd *command, reason reprisev1.Reason) *message {
-	return c.newMessage(message{kind: kindResult, reason: reason, sender: id, handle: handle, tag: int64(cmd.id), command: cmd.id, last: true})
+	return c.newMessage(message{kind: kindResult, reason: c.doubted(reason), sender: id, handle: handle, tag: int64(cmd.id), command: cmd.id, last: true})
 }
 
 func (c *Cell) settle(cmd *command, outcome *message) {

@@ -19,6 +19,9 @@ func (c *Cell) decide(in *model.Input) {
 		c.logRejection(&reprisev1.Rejection{Reason: reprisev1.Reason_REASON_MALFORMED})
 		return
 	}
+	if c.live {
+		c.heedSetbacks(all.Decisions)
+	}
 	for _, decision := range all.Decisions {
 		if c.ending == nil {
 			c.causedByItem(in)
@@ -32,6 +35,13 @@ func (c *Cell) decide(in *model.Input) {
 		switch d := decision.Kind.(type) {
 		case *journalpb.Decision_Go:
 			c.held = false
+		case *journalpb.Decision_Lost:
+			c.giveUpOutcomes()
+			c.answerLoss(model.Time(d.Lost))
+		case *journalpb.Decision_Setback:
+			if c.setback == suspended {
+				c.giveUpOutcomes()
+			}
 		case *journalpb.Decision_Granted:
 			c.granted(d.Granted)
 		case *journalpb.Decision_Moved:

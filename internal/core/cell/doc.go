@@ -13,6 +13,7 @@
 //	c.Run(fuel)             // until settled
 //	c.Apply(input)          // each further input in turn,
 //	c.Run(fuel)             // each until settled
+//	c.Flush()
 //	block := c.Records()
 //	c.Close()
 //

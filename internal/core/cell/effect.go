@@ -153,6 +153,7 @@ func (c *Cell) clearStep() {
 	}
 	if c.step.undo != nil {
 		c.m.DropSnapshot(&c.step.undo.Snapshot)
+		c.env.undo = c.step.undo
 	}
 	c.step = step{effects: effects[:0]}
 }

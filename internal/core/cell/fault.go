@@ -32,6 +32,7 @@ func describe(err error) string {
 func (c *Cell) fail(p *process, err error) {
 	undo := c.step.undo
 	c.step.undo = nil
+	c.m.CompleteSnapshot()
 	c.abandon()
 	exhausted := 0 // the highest supervisor that has given up
 	for handle := p.supervisor; handle != 0; handle = c.supervisors.of(handle).parent {

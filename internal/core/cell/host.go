@@ -12,7 +12,7 @@ import (
 
 // host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
 var (
-	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?")
+	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?, timed?")
 	hostBeforeChains = newHost(queueOptions, ", wait?", ", once?, packed?")
 	hostBeforeQueue  = newHost("", "", "")
 )
@@ -62,6 +62,8 @@ func newHost(moreOfBook, moreOfRefresh, moreOfRun string) *vm.Host {
 		// if a second run costs more than that wait (journal/bugs/a-scripts-command-ran-twice.md).
 		// follows lets a program send commands ahead and still try a failed one again in its place. It is off, as one bad command then
 		// fails those behind it: set it if their order matters (journal/lists-of-circuits.md).
+		// timed has the agent state for how long the device works on the command. It is off, as that takes further results: set it
+		// to count or limit that time (journal/bugs/a-drain-used-up-a-jobs-time.md).
 		active("run", "reservation, command, shots?, inputs?, stream?, wait?"+moreOfRun, hostRun),
 	)
 }

@@ -53,7 +53,8 @@ const (
 
 	maxCrossingBytes = 4 << 20 // a longer body is sent at once
 	maxOpenCrossings = 256
-	maxRequests      = 256 // in one crossing to the grid
+	gatherFuel       = 500_000 // for which a message may wait for those of the following inputs
+	maxRequests      = 256     // in one crossing to the grid
 )
 
 // Logical sizes in bytes, close to the real ones.

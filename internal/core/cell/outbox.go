@@ -11,12 +11,14 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
 
-// outbox gathers what one input sends to each destination into one crossing.
-// Only streams outlive the input.
+// outbox gathers what one input, or a run of followed ones, sends to each destination into one crossing.
+// Only streams outlive the epoch.
 type outbox struct {
 	parcels  []parcel
 	requests []*journalpb.Request
 	streams  []stream
+	// openedAt is the fuel that the cell had spent when the first parcel began.
+	openedAt int64
 	// requestBytes is the encoded size of requests.
 	requestBytes int
 	// requestCauses, like a parcel's causes, is empty unless the cell is observed.
@@ -40,7 +42,9 @@ type stream struct {
 func (c *Cell) mail(to model.CellID, e *envelope) {
 	i := slices.IndexFunc(c.parcels, func(p parcel) bool { return p.to == to })
 	if i < 0 {
-		i = len(c.parcels)
+		if i = len(c.parcels); i == 0 {
+			c.openedAt = c.spent()
+		}
 		c.parcels = append(c.parcels, parcel{to: to, body: c.env.blankBody()})
 	}
 	p := &c.parcels[i]
@@ -82,7 +86,16 @@ func (c *Cell) tell(request *journalpb.Request) {
 	c.requests, c.requestCauses = append(c.requests, request), c.withCause(c.requestCauses)
 }
 
-func (c *Cell) flush() {
+// mayGather reports whether the parcels stay open for the next input. That is in the same entry, so it is there already.
+func (c *Cell) mayGather() bool {
+	return c.input.Followed && len(c.requests) == 0 && c.spent()-c.openedAt < gatherFuel
+}
+
+// Gathering reports whether a settled cell keeps some messages for its next input.
+func (c *Cell) Gathering() bool { return len(c.parcels) > 0 }
+
+// Flush sends those. It has work only if the input that was to follow has not come.
+func (c *Cell) Flush() {
 	c.flushParcels()
 	c.flushRequests(false)
 }

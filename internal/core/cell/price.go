@@ -79,17 +79,18 @@ func (c *Cell) payOwed(m *message) {
 	}
 }
 
-// walkPhase covers the phase, the hold and the latest recount. A cell that has room and is not held has the bytes of the earlier rules.
+// walkPhase covers the phase, the hold, the setback and the latest recount. A cell that has room and neither has the bytes of the earlier rules.
 func (c *Cell) walkPhase(k *codec) {
-	const isCramped, isHeld = told + 1, 2 * (told + 1)
-	phase := c.phase
+	const isCramped, isHeld, perSetback = told + 1, 2 * (told + 1), 4 * (told + 1)
+	phase := c.phase + perSetback*phase(c.setback)
 	if c.cramped.until != 0 {
 		phase += isCramped
 	}
 	if c.held {
 		phase += isHeld
 	}
-	bounded(k, &phase, accepting, told+isCramped+isHeld)
+	bounded(k, &phase, accepting, told+isCramped+isHeld+2*perSetback)
+	c.setback, phase = setback(phase/perSetback), phase%perSetback
 	if c.phase, c.held = phase%isCramped, phase >= isHeld; phase%isHeld >= isCramped {
 		bounded(k, &c.cramped.bytes, 0, maxCounter)
 		bounded(k, &c.cramped.until, 1, 1<<63-1)

@@ -51,7 +51,7 @@ type process struct {
 	timer
 
 	mailbox mailbox
-	// A ready process is woken with handed if that is set, and otherwise with answer. Beside a large call, that is the deadline of its recv.
+	// A ready process is woken with handed if that is set, and otherwise with answer. Beside a call that may be undone, that is the deadline of its recv.
 	handed    *message
 	answer    vm.Value
 	nextReady *process
@@ -112,7 +112,7 @@ func (q *readyQueue) pop() *process {
 }
 
 func (c *Cell) makeReady(p *process) {
-	if p.at != 0 && c.isLargeCall(p.handed) {
+	if p.at != 0 && c.mayUndo(p.handed) {
 		p.answer = vm.Int(int64(p.at))
 	}
 	c.timers.cancel(&p.timer)

@@ -44,7 +44,7 @@ func (c *Cell) Shelve(file stored.File) (err error) {
 		return errors.New("the part's state could not be loaded again")
 	}
 	kept := &shelf{state: file, wake: c.Wake(), waits: slices.Collect(c.Waits(math.MaxInt64)), calls: c.bookingCalls()}
-	c.job = job{live: true, program: c.program, listeners: c.listeners, shelf: kept}
+	c.job = job{live: true, program: c.program, listeners: c.listeners, shelf: kept, outbox: outbox{parcels: c.parcels, openedAt: c.openedAt}}
 	c.env.machines.Forget()
 	return nil
 }
@@ -59,10 +59,11 @@ func (c *Cell) ShelvedBytes() int64 {
 
 // Unshelve undoes Shelve. After an error the cell must not be used further.
 func (c *Cell) Unshelve() error {
-	calls := c.shelf.calls
+	calls, parcels, openedAt := c.shelf.calls, c.parcels, c.openedAt
 	if err := c.load(c.program, c.shelf.state); err != nil {
 		return err
 	}
+	c.parcels, c.openedAt = parcels, openedAt
 	if sink, listens := c.env.Sink.(DealingSink); listens {
 		for i, call := range c.bookingCalls() {
 			sink.Reloaded(c.id, calls[i], call)

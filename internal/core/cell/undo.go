@@ -35,6 +35,11 @@ func (c *Cell) isLargeCall(m *message) bool {
 	return m != nil && m.kind == kindCall && m.size*largeCallOf >= c.memoryMiB<<20 && c.rules.UndoesLargeCalls()
 }
 
+// mayUndo reports whether the recv that is handed a message may have to go on, and so needs its deadline.
+func (c *Cell) mayUndo(m *message) bool {
+	return c.isLargeCall(m) || c.public && m != nil && m.kind == kindCall
+}
+
 // prepareUndo comes before a process wakes with a call.
 func (c *Cell) prepareUndo(p *process, m *message) {
 	most, exposed := undoPerByte*m.size, c.public && !c.wouldRestart(p)
@@ -59,9 +64,15 @@ func (c *Cell) oweCopy() {
 
 func (c *Cell) copyForUndo(p *process, origin, most int64) {
 	deadline, _ := p.answer.AsInt()
-	u := &undo{filter: p.filter, deadline: model.Time(deadline), origin: origin}
+	u := c.env.undo
+	if c.env.undo = nil; u == nil {
+		u = new(undo)
+	}
+	*u = undo{filter: p.filter, deadline: model.Time(deadline), origin: origin}
 	if c.m.TakeSnapshot(&u.Snapshot, &p.thread, p.atExit, min(most, c.memoryMiB<<20/undoOf)) {
 		c.step.undo = u
+	} else {
+		c.env.undo = u
 	}
 }
 

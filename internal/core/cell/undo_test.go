@@ -203,7 +203,7 @@ func TestACallIsUndoneInAnArrayAmongCallsThatAreNot(t *testing.T) {
 def main(args):
     counts = ints(4000)
     while True:
-        m = recv(timeout = 3, kind = "call")
+        m = recv(timeout = 4, kind = "call")
         if m == None:
             return [counts[0], counts[1], sum(ints(4000))]
         counts[0] += 1
@@ -215,5 +215,46 @@ def main(args):
 	l.decide(job1, startOf(t, source, &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
 	if got := resultAfterCalls(l, 14, `"a"`, `"bb"`, "1", `"ccc"`, "2", "3", `"dddd"`); got != "[4,10,0]" {
 		t.Errorf("it returned %s", got)
+	}
+}
+
+// tallyingService changes so many elements of a large array before it can fail.
+const tallyingService = `
+def main(args):
+    counts = ints(range(1000))
+    while True:
+        m = recv(timeout = 3, kind = "call")
+        if m == None:
+            return counts.sum()
+        for i in range(%d):
+            counts[i %% 7] += 1
+        reply(m.origin, m.value.upper())
+`
+
+func TestAFailedCallLeavesALargeArrayAsItWas(t *testing.T) {
+	for _, changes := range []int{1, 30, 500} {
+		for _, restores := range []bool{false, true} {
+			l := newLane(t)
+			l.checkpoint = restores
+			l.mark(0)
+			l.decide(job1, startOf(t, fmt.Sprintf(tallyingService, changes), &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
+			if got, want := resultAfterCalls(l, 10, "'a'", "1", "'b'", "2"), fmt.Sprint(999*1000/2+2*changes); got != want {
+				t.Errorf("after %d changes in each call, with restores %t, the sum is %s, not %s", changes, restores, got, want)
+			}
+		}
+	}
+}
+
+func TestARecvKeepsItsTimeoutThroughFailedCalls(t *testing.T) {
+	for _, sent := range [][]string{{"'a'", "1"}, {"'a'", "1", "2"}} {
+		for _, restores := range []bool{false, true} {
+			l := newLane(t)
+			l.checkpoint = restores
+			l.mark(0)
+			l.decide(job1, startOf(t, fmt.Sprintf(fussyService, 0, "return serve(ballast)"), &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
+			if got := resultAfterCalls(l, 5, sent...); got != `["a"]` {
+				t.Errorf("after %s, with restores %t, it gives %q", sent, restores, got)
+			}
+		}
 	}
 }

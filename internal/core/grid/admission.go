@@ -70,11 +70,13 @@ func (g *Grid) submit(s *journalpb.Submit) {
 	if s.Spec == nil {
 		s.Spec = &reprisev1.JobSpec{}
 	}
-	if j := g.newJob(g.nextJob(partCount(s.Spec)), s); s.Plan != nil {
+	j := g.newJob(g.nextJob(partCount(s.Spec)), s)
+	if s.Plan != nil {
 		g.openPlan(j, s)
 	} else {
 		g.launch(j, s, false)
 	}
+	g.takers.add(j) // Only now, since a refusal may replace the spec.
 }
 
 func (g *Grid) newJob(id model.JobID, s *journalpb.Submit) *job {
@@ -95,6 +97,7 @@ func (g *Grid) turnAway(j *job, r *refusal, admitted bool) {
 		j.info.Spec = &reprisev1.JobSpec{Name: shorten(j.info.Spec.Name, maxName)}
 	}
 	j.info.Reason, j.info.Error = r.reason, r.text
+	countReason(&g.meters.RefusedJobs, r.reason)
 	g.conclude(j, reprisev1.JobState_JOB_STATE_REFUSED)
 }
 
@@ -125,7 +128,9 @@ func (g *Grid) launch(j *job, s *journalpb.Submit, admitted bool) {
 	g.link(j)
 	g.setState(j, reprisev1.JobState_JOB_STATE_RUNNING, 0)
 	if g.widenScope(s.Loss, j, nil, false) {
-		j.loss = s.Loss
+		if j.loss = s.Loss; g.Rules().KeepsCalendars() {
+			j.info.Setback = unbooked
+		}
 	}
 	start.Heir = g.inherit(j)
 	g.bequeath(j, s.Inherits...)
@@ -135,7 +140,7 @@ func (g *Grid) launch(j *job, s *journalpb.Submit, admitted bool) {
 	if !start.Held {
 		g.host(j)
 	}
-	if s.Spec.Hosting != nil && j.loss != 0 && g.Rules().EndsSetBackScripts() {
+	if s.Spec.Hosting != nil && j.loss != 0 && g.Rules().EndsSetBackScripts() && !g.Rules().KeepsCalendars() {
 		g.out.suspects = append(g.out.suspects, suspect{job: j})
 	}
 }

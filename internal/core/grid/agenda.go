@@ -20,7 +20,9 @@ const maxDescribed = 256
 
 // describeWait adds to a description of a running job what that waits for.
 func (g *Grid) describeWait(j *job, info *reprisev1.Job) {
-	if j.plan != nil {
+	if j.info.Setback == onHold {
+		info.WaitingFor = DescribeSuspension(j.info.Id)
+	} else if j.plan != nil {
 		info.WaitingFor = g.planWaitsFor(j.plan)
 	} else if w := j.firstWaiter(); w != nil {
 		info.Queue, info.WaitingFor = g.forecast(w)
@@ -54,6 +56,8 @@ func (g *Grid) waitingFor(j *job) string {
 	switch {
 	case stalled != nil:
 		return g.describeOutage(stalled.device, stalled.fault)
+	case next != nil && next.barred():
+		return describeHeld(next)
 	case next != nil:
 		return g.describeQueue(next)
 	case j.refusal == reprisev1.Reason_REASON_QUOTA:
@@ -175,6 +179,9 @@ func (g *Grid) listReservations(v viewer, q *reprisev1.ListReservationsRequest) 
 		slices.SortStableFunc(reservations, func(a, b *reservation) int { return cmp.Compare(a.Start, b.Start) })
 		for _, r := range reservations[:min(len(reservations), room)] {
 			entry := d.entry(r.Span, statusNames[r.status])
+			if r.status == granted && r.barred() {
+				entry.State = "held"
+			}
 			if entry.Borrowed = r.borrowed; v.sees(r.part.job) {
 				entry.Job, entry.Part, entry.Id = r.part.job.info.Id, uint32(r.part.cell.Part()), r.id
 			}

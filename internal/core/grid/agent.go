@@ -101,6 +101,9 @@ func announcedAt(seal model.Seal) model.Time {
 
 // announce tells an agent of a window that is new or has moved, if it is near enough.
 func (g *Grid) announce(r *reservation) {
+	if r.Start < g.announced && r.barred() {
+		g.out.suspects = append(g.out.suspects, suspect{job: r.part.job})
+	}
 	if a := r.device.agent; r.status == granted && r.Start < g.announced && !r.listed {
 		r.listed, a.added = true, append(a.added, r)
 		g.touchAgent(a)
@@ -225,7 +228,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 	}
 	if a.incarnation != in.source {
 		g.outwait(a, a.lastWord(in.source, start) != nil)
-		g.outwaitWindows(a, start.Claim)
+		g.outwaitWindows(a, start.Terms)
 	}
 	if losses := g.unaccounted(in.ordinal, a, a.incarnation != in.source); in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start, losses)

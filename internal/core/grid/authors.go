@@ -29,6 +29,11 @@ func describeAct(control *journalpb.Control) (name, subject string) {
 		return "cancel", fmt.Sprint("job ", kind.Cancel)
 	case *journalpb.Control_Finish:
 		return "finish", fmt.Sprint("job ", kind.Finish)
+	case *journalpb.Control_Confirmation:
+		if kind.Confirmation.AllowRepeats {
+			subject = ", allowing repeats"
+		}
+		return "confirmation", fmt.Sprint("job ", kind.Confirmation.Job, subject)
 	case *journalpb.Control_Release:
 		return "release", fmt.Sprint("job ", kind.Release)
 	case *journalpb.Control_Share:

@@ -189,7 +189,10 @@ func (g *Grid) grow(p *plan, held *int64, bytes int64) bool {
 
 // reachPlans makes heirs of the plans that depend on a job which has entered a fault's scope. It cannot wait for that job's end, which the fault may put off.
 func (g *Grid) reachPlans(fault uint64, j *job) {
-	if g.plans.all.Len() == 0 {
+	if j.info.EndEpoch != 0 && g.Rules().PassesOnLateFaults() {
+		g.reachTakers(fault, j)
+		return
+	} else if g.plans.all.Len() == 0 {
 		return
 	}
 	for _, p := range g.plans.dependents[j.id] {

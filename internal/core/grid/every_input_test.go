@@ -62,7 +62,7 @@ func (m *mixer) sources() []func() []model.Input {
 // holding has agents state their terms, go unheard, drain, hand over, and be claimed from.
 func (m *mixer) holding() model.Input {
 	provider := m.IntN(providerCount)
-	holder, terms := agentSource(provider+1, m.incarnations[provider]), &journalpb.Terms{StopsWithin: int64(pick(m.generator, 0, 5000*ms))}
+	holder, terms := agentSource(provider+1, m.incarnations[provider]), &journalpb.Terms{StopsWithin: int64(pick(m.generator, 0, 5000*ms)), MayNotStop: m.IntN(8) == 0}
 	devices := deviceNames(providerName(provider), devicesEach)
 	switch m.IntN(8) {
 	case 0:
@@ -78,7 +78,7 @@ func (m *mixer) holding() model.Input {
 		}
 		return control(holder, &journalpb.Control{Kind: &journalpb.Control_Handover{Handover: handover}})
 	case 3:
-		start := &journalpb.AgentStart{Provider: providerName(provider), Terms: terms, Claim: &journalpb.Claim{Incarnation: holder, OutwaitsWindows: m.IntN(4) == 0}}
+		start := &journalpb.AgentStart{Provider: providerName(provider), Terms: terms, Claim: &journalpb.Claim{Incarnation: holder}}
 		if m.IntN(2) == 0 {
 			start.Predecessor = &journalpb.Started{Incarnation: holder}
 			m.incarnations[provider]++
@@ -106,6 +106,11 @@ func (m *mixer) next() ([]model.Input, model.Seal) {
 			inputs = append(inputs, agentStart(agentSource(i+1, 0), providerName(i), devicesEach))
 		}
 	}
+	for _, id := range m.open() {
+		if m.known[id].Setback != reprisev1.Setback_SETBACK_UNSPECIFIED && m.IntN(20) == 0 {
+			inputs = append(inputs, confirms(id, m.IntN(4) == 0))
+		}
+	}
 	if len(m.open()) < 6 {
 		inputs = append(inputs, m.submission())
 	}
@@ -117,7 +122,7 @@ func (m *mixer) next() ([]model.Input, model.Seal) {
 	m.epoch++
 	return inputs, model.Seal{
 		Epoch: m.epoch, Time: m.now, Lanes: lanes, Chained: m.epoch - min(m.epoch, pick[model.Epoch](m.generator, 1, 1, 40)),
-		Checkpoint: m.IntN(8) == 0, Doubted: m.IntN(30) == 0,
+		Checkpoint: m.IntN(8) == 0, Doubted: m.IntN(30) == 0, Leapt: m.epoch%5 == 0,
 	}
 }
 
@@ -139,7 +144,7 @@ func (m *mixer) watch(outcome *grid.Outcome) {
 	m.answers = slices.Concat(acceptOffers(outcome), receiptsOf(outcome), abortsOf(outcome))
 }
 
-// abortsOf returns the requests that hand back an epoch's aborts.
+// abortsOf returns the requests that hand back an epoch's aborts, and some that answer a loss.
 func abortsOf(outcome *grid.Outcome) (answers []model.Input) {
 	for _, in := range outcome.Decisions {
 		var all journalpb.Decisions
@@ -147,6 +152,8 @@ func abortsOf(outcome *grid.Outcome) (answers []model.Input) {
 		for _, decision := range all.Decisions {
 			if abort := decision.GetFault().GetAbort(); abort != nil {
 				answers = append(answers, requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Abort{Abort: abort}}))
+			} else if until := decision.GetLost(); until != 0 && in.Cell.Job()%3 == 0 {
+				answers = append(answers, requests(in.Cell, &journalpb.Request{Kind: &journalpb.Request_Slept{Slept: until}}))
 			}
 		}
 	}
@@ -312,7 +319,7 @@ func (m *mixer) trouble() model.Input {
 	g, c, cell := m.generator, new(journalpb.Control), m.cell()
 	switch n := m.IntN(60); {
 	case n < 1:
-		c.Kind = &journalpb.Control_Loss{Loss: &journalpb.Loss{Lanes: []uint32{m.Uint32N(lanes + 1)}, Draw: m.Uint64()}}
+		c.Kind = &journalpb.Control_Loss{Loss: &journalpb.Loss{Lanes: []uint32{m.Uint32N(lanes + 1)}, Draw: m.Uint64(), Aligned: m.IntN(2) == 0}}
 	case n < 2:
 		c.Kind = &journalpb.Control_RemovedAgents{RemovedAgents: &journalpb.RemovedAgents{Nodes: []uint32{uint32(model.NodeOf(model.Agent, 2))}}}
 	case n < 5:

@@ -100,13 +100,14 @@ func (g *Grid) hitsOf(lost []*reservation, from model.Time) []*hit {
 		j := holders[i]
 		h := j.hit
 		if h == nil {
-			h = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_TERMINATE, from: from}
+			h = &hit{job: j, id: j.id, action: reprisev1.Action_ACTION_NOTIFY, from: from}
 			h.lost = h.few[:0]
-			if j.policy == reprisev1.OnFault_ON_FAULT_RETRY {
-				h.action = reprisev1.Action_ACTION_NOTIFY
-			}
 			j.hit = h
 			hits = append(hits, h)
+		}
+		// Every agent starts anew after a restore, which must not cost a job the windows that are held for it.
+		if j.policy != reprisev1.OnFault_ON_FAULT_RETRY && !r.overtaken {
+			h.action = reprisev1.Action_ACTION_TERMINATE
 		}
 		h.lost = append(h.lost, r)
 	}
@@ -181,7 +182,7 @@ func (g *Grid) act(f *fault, h *hit) {
 // notify revokes a job's windows and tells its parts. If every holder is
 // supervised and the job goes on, the parts that hold none hear nothing.
 func (g *Grid) notify(f *fault, h *hit) {
-	wholeJob := h.action == reprisev1.Action_ACTION_TERMINATE
+	wholeJob := h.action == reprisev1.Action_ACTION_TERMINATE || len(h.lost) == 0
 	notice := &g.out.notice
 	revoked, kept, devices := g.out.revoked[:len(h.job.parts)], g.out.kept[:len(h.job.parts)], g.out.devices[:0]
 	var holds [model.MaxParts]bool

@@ -61,7 +61,8 @@ type Grid struct {
 	// horizon is nil until it is first set.
 	horizon *journalpb.GridHorizon
 
-	plans plans
+	plans  plans
+	takers takers
 
 	tokens bearer.Table
 
@@ -76,6 +77,7 @@ type Grid struct {
 	inputs []input
 	out    output
 	warmth int
+	meters meters
 	// saving is the save that is under way, if one is.
 	saving *Saving
 	// backlogged are the parts with deferred decisions.
@@ -89,6 +91,7 @@ func New() *Grid {
 	return &Grid{
 		announced:    never,
 		requests:     map[requestKey]model.JobID{},
+		takers:       takers{},
 		services:     map[string]*job{},
 		parts:        map[model.CellID]*part{},
 		deviceByName: map[string]*device{},
@@ -138,7 +141,11 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.seal = seal
 	g.order.Advance(g.now())
 
+	g.meterOutages(before)
 	g.noteStop(rulesBefore)
+	if seal.Leapt && rulesBefore.OutwaitsLeaps() {
+		g.prolongWaits(before)
+	}
 	g.expireReservations()
 	g.refundGaps(before)
 	g.forgetJobs()
@@ -178,6 +185,9 @@ func (g *Grid) Decide(seal model.Seal) []model.Input {
 	g.startPlanned()
 	g.pool.EndEpoch(before, g.now(), hosted{g})
 	g.announceDue()
+	if g.Rules().KeepsCalendars() {
+		g.stopSuspects()
+	}
 	g.announceDrained()
 	if sweeps || retires {
 		g.forgetDevices()
@@ -294,6 +304,8 @@ func (g *Grid) fromJournal(in *input) reprisev1.Reason {
 		return g.setRoom(kind.Room)
 	case *journalpb.Control_Loss:
 		g.lose(in.ordinal, kind.Loss)
+	case *journalpb.Control_Confirmation:
+		return g.confirm(model.JobID(kind.Confirmation.Job), kind.Confirmation.AllowRepeats)
 	case *journalpb.Control_ChangeTopology, *journalpb.Control_ControlDevice: // Others carry these out.
 	default:
 		return reprisev1.Reason_REASON_DOMAIN_BREACH
@@ -335,6 +347,8 @@ func (g *Grid) executeRequests(in *input) {
 			g.abortPlans(p.job, kind.Abort.Fault, model.JobID(kind.Abort.LastJob))
 		case *journalpb.Request_Waits:
 			p.noteWaits(kind.Waits)
+		case *journalpb.Request_Slept:
+			g.slept(p.job, model.Time(kind.Slept))
 		case *journalpb.Request_Idle:
 			g.idle(p, kind.Idle)
 		case *journalpb.Request_Used:

@@ -42,6 +42,8 @@ type driver struct {
 	// overlap, if set, has each epoch run during a save, which must not notice.
 	overlap testing.TB
 	chained model.Epoch
+	// leaps marks its seals.
+	leaps bool
 }
 
 func newDriver() *driver { return &driver{Grid: grid.New()} }
@@ -56,7 +58,7 @@ func (d *driver) seal(after model.Time) *grid.Outcome {
 		}()
 	}
 	d.now += after
-	return d.Seal(model.Seal{Epoch: d.Epoch() + 1, Time: d.now, Chained: d.chained, Lanes: lanes, Semantics: cmp.Or(d.semantics, model.Semantics)})
+	return d.Seal(model.Seal{Epoch: d.Epoch() + 1, Time: d.now, Chained: d.chained, Lanes: lanes, Semantics: cmp.Or(d.semantics, model.Semantics), Leapt: d.leaps})
 }
 
 func finish(saving *grid.Saving) (saved []byte) {

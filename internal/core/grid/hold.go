@@ -81,17 +81,40 @@ func (h *hold) stopsWithin() model.Time {
 	return min(max(model.Time(h.terms.GetStopsWithin()), 0), longestStop)
 }
 
+// prolongWaits follows a leap of logical time. An incarnation that hears nothing lets go by its own clock, so what was left of the wait for it is still left.
+// The rest of a wait for a window's end is not carried over, or each stop of the cluster would close devices for hours.
+func (g *Grid) prolongWaits(before model.Time) {
+	for _, d := range g.allDevices() {
+		prolong := func(wait *model.Time, until model.Time) {
+			if until > before {
+				*wait = max(*wait, g.now()+min(until-before, model.Lease+model.LongRunOn+d.agent.stopsWithin()))
+			}
+		}
+		prolong(&d.vacatedUntil, g.usedUntil(d))
+		prolong(&d.closedUntil, d.closedUntil)
+	}
+}
+
+// Outwaits reports whether an agent must start nothing, since a leap has prolonged the wait for its predecessor into a window that it knows of.
+func (g *Grid) Outwaits(node model.NodeID) bool {
+	a, known := g.agents.Get(node)
+	return known && g.Rules().OutwaitsLeaps() && slices.ContainsFunc(a.devices, func(d *device) bool {
+		isGranted := func(r *reservation) bool { return r.status == granted }
+		return g.now() < d.closedUntil && slices.ContainsFunc(d.appendStarting(nil, 0, min(d.closedUntil, g.announced)), isGranted)
+	})
+}
+
 // abandon notes a window in which equipment that cannot be stopped may be at work.
 func (g *Grid) abandon(r *reservation) {
-	if d := r.device; d.agent.terms != nil && g.usableUntil(r) != 0 {
+	if d := r.device; g.Rules().HandsOverWindows() && g.usableUntil(r) != 0 {
 		d.abandonedUntil = max(d.abandonedUntil, r.End)
 	}
 }
 
-// outwaitWindows closes each device to the end of every window in which the last incarnation may have begun a command, if a standby asks for that.
-func (g *Grid) outwaitWindows(a *agent, claim *journalpb.Claim) {
+// outwaitWindows closes each device to the end of every window in which the last incarnation may have begun a command, if it or its successor may not stop.
+func (g *Grid) outwaitWindows(a *agent, next *journalpb.Terms) {
 	for _, d := range a.devices {
-		if claim.GetOutwaitsWindows() && !d.handedOver() {
+		if (a.terms.GetMayNotStop() || next.GetMayNotStop()) && !d.handedOver() {
 			for _, r := range d.appendStarting(nil, 0, g.announced) {
 				g.abandon(r)
 			}
@@ -219,7 +242,7 @@ func (g *Grid) takeProgress(a *agent, w *journalpb.HandedWindow) {
 // refundGap refunds the time that has passed since an incarnation left.
 func (g *Grid) refundGap(a *agent) {
 	if a.leftBy != 0 {
-		g.addLosers(a.leftBy, g.makeGood(a.leftBy, a, spans.Span{Start: a.madeGood, End: g.now()}, nil, 0))
+		g.addLosers(a.leftBy, g.makeGood(a.leftBy, AgentHandover, a, spans.Span{Start: a.madeGood, End: g.now()}, nil, 0))
 	}
 }
 

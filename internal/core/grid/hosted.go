@@ -20,7 +20,7 @@ type hosted struct{ g *Grid }
 
 func (h hosted) Standing(id uint64) (running, setBack bool) {
 	j := h.g.job(model.JobID(id))
-	return j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING, j != nil && j.loss != 0
+	return j != nil && j.info.State == reprisev1.JobState_JOB_STATE_RUNNING, j != nil && j.loss != 0 && (j.info.Setback == notSetBack || j.info.Setback == onHold)
 }
 
 func (h hosted) Rules() rules.Set { return h.g.Rules() }

@@ -53,6 +53,8 @@ type job struct {
 	refusal reprisev1.Reason
 	// weight is what an ended job counts toward maxEndedBytes.
 	weight int64
+	// hadWindow says that one of its windows has passed, so an agent may yet report time that it lost.
+	hadWindow bool
 
 	// The rest is overlay.
 	finishing, drained bool
@@ -62,7 +64,8 @@ type job struct {
 	failed       bool
 	terminatedBy []uint64
 	// loss is the fault of the first recovery that set it back, or 0.
-	loss uint64
+	loss     uint64
+	sleepers sleepers
 }
 
 // part is the grid's view of one cell.
@@ -201,7 +204,7 @@ func (j *job) snapshot() *reprisev1.Job {
 		AskedProject: i.AskedProject, Services: i.Services, SubmittedBy: i.SubmittedBy, CancelledBy: i.CancelledBy, UnusedOutcomes: i.UnusedOutcomes,
 		Revision: i.Revision, AskedHash: i.AskedHash, CoverHash: i.CoverHash, Devices: slices.Clip(i.Devices), DevicesOmitted: i.DevicesOmitted,
 		Unstarted: i.Unstarted, Parent: i.Parent, Index: i.Index, ReleasedBy: i.ReleasedBy, FilesOf: i.FilesOf, Members: i.Members,
-		ParentRevision: i.ParentRevision,
+		ParentRevision: i.ParentRevision, Setback: i.Setback,
 	}
 }
 
@@ -253,6 +256,9 @@ func (g *Grid) finish(id model.JobID, author *reprisev1.Author) reprisev1.Reason
 		j.finishing = true
 		g.setState(j, reprisev1.JobState_JOB_STATE_FINISHING, 0)
 		g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Finish{Finish: true}, Author: author}, j.parts...)
+	} else if g.Rules().RetriesBlindly() {
+		g.preserveJob(j)
+		j.finishing = true
 	}
 	return accepted
 }
@@ -377,6 +383,7 @@ func (j *job) firstTerminator() uint64 {
 // forgetJob leaves it to the caller to take the job out of the ended.
 func (g *Grid) forgetJob(j *job) {
 	g.jobs.Delete(j.id)
+	g.takers.remove(j)
 	g.forgetFailures(j)
 	g.endedBytes -= j.weight
 }
@@ -386,7 +393,7 @@ func (g *Grid) forgetJobs() {
 		j := g.ended[kept]
 		age := g.now() - model.Time(j.info.EndedAt.AsTime().UnixNano())
 		burst := g.endedBytes > burstEndedBytes && g.Rules().CountsBytes()
-		if age < minRetention && !burst || age < retention && g.endedBytes <= maxEndedBytes {
+		if young := age < minRetention || j.hadWindow && age < g.pastRetention(); young && !burst || age < retention && g.endedBytes <= maxEndedBytes {
 			break
 		} else if g.countsMembers(j) {
 			kept++

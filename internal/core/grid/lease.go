@@ -94,15 +94,19 @@ func (g *Grid) outwait(a *agent, ended bool) {
 		stopped = g.now() + a.stopsWithin()
 	}
 	for _, d := range a.devices {
-		if d.handedOver() {
-			continue
+		if !d.handedOver() {
+			d.closedUntil = max(d.closedUntil, min(g.usedUntil(d), stopped))
 		}
-		used := d.vacatedUntil
-		for _, r := range d.appendStarting(nil, 0, g.announced) {
-			used = max(used, g.usableUntil(r))
-		}
-		d.closedUntil = max(d.closedUntil, min(used, stopped))
 	}
+}
+
+// usedUntil returns until when an agent that hears nothing more may use a device.
+func (g *Grid) usedUntil(d *device) model.Time {
+	used := d.vacatedUntil
+	for _, r := range d.appendStarting(nil, 0, g.announced) {
+		used = max(used, g.usableUntil(r))
+	}
+	return used
 }
 
 // soonest returns the earliest start that a window can have on a device.

@@ -172,10 +172,11 @@ func TestOutcomeDescribesAllOfAJob(t *testing.T) {
 	p.step(submit("ada", "", program, nil), returns(1, stateSucceeded, "1"),
 		planned("ada", &reprisev1.JobSpec{After: []uint64{1}, Array: &reprisev1.Array{Size: 2}, Hosting: new(reprisev1.Hosting)}))
 	p.step(parseInput(t, `journal amendment{job:2 revision:1 cover{change{unshare:"bob"}}}`))
+	p.step(loses(true))
 	array, member := p.jobs[2], p.jobs[4]
 	proto.Merge(jobs[1], &reprisev1.Job{
 		Unstarted: array.Unstarted, ReleasedBy: array.ReleasedBy, Members: array.Members, Parent: member.Parent, Index: member.Index, FilesOf: member.FilesOf,
-		CoverHash: array.CoverHash,
+		CoverHash: array.CoverHash, Setback: member.Setback,
 	})
 	job := jobs[1].ProtoReflect()
 	for i := range job.Descriptor().Fields().Len() {

@@ -138,7 +138,7 @@ func (g *Grid) submissionOf(p *plan, id model.JobID) *journalpb.Submit {
 	}
 	spec.SharedWith, spec.ReadableBy = p.spec().SharedWith, p.spec().ReadableBy // All members share the lists.
 	spec.Array, spec.Schedule, spec.ArgsJson = nil, nil, study.Merge(p.ArgsJson, item, study.Object(p.Plan.Given...))
-	s := &journalpb.Submit{Owner: info.Owner, Spec: spec, ProgramHash: info.ProgramHash, Author: info.SubmittedBy}
+	s := &journalpb.Submit{Owner: info.Owner, Spec: spec, ProgramHash: info.ProgramHash, Author: info.SubmittedBy, Loss: p.job.loss}
 	if stored, known := g.programs.Get(string(info.ProgramHash)); !known || stored.Program.GetFilename() != p.program.GetFilename() {
 		s.Program = p.program
 	}
@@ -221,7 +221,7 @@ func (g *Grid) awaitsService(p *plan) bool {
 	return last != nil && g.now() < model.Time(last.info.EndedAt.AsTime().UnixNano())+serviceWait &&
 		slices.ContainsFunc(p.spec().Links, func(name string) bool {
 			service := g.services[name]
-			return service == nil || service.finishing || service.stopped
+			return service == nil || service.finishing || service.stopped && !g.Rules().RetriesBlindly()
 		})
 }
 

@@ -9,8 +9,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// onceEntangled are lanes in which an outage decided whether a lapse was raised, whom it listed, and who inherited from a loss.
-var onceEntangled = []uint64{7002035, 7200142, 7200156}
+// onceEntangled are lanes in which an outage decided whether a lapse was raised, whom it listed, and who inherited from a loss,
+// or in which a fault put off the retry of an array that it did not list.
+var onceEntangled = []uint64{7002035, 7200142, 7200156, 100281, 100291, 100321, 100384, 100393, 300057}
 
 // This is TestDeletingAFaultChangesNoOutsider for lanes that also have plans, losses and all else.
 func TestDeletingAFaultChangesNoOutsiderAmongPlans(t *testing.T) {

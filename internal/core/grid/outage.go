@@ -240,7 +240,7 @@ func (g *Grid) restore(r *reservation) {
 	g.preserve(r.part)
 	was, whole := r.status, r.Start >= g.soonest(r, r.device)
 	if r.delayed && whole && !r.kept {
-		if r.fault = 0; g.Rules().StopsSuspectsBlindly() {
+		if r.fault = 0; g.Rules().StopsSuspectsBlindly() && (was == voided || r.part.job.info.Setback == notSetBack) {
 			r.fault = r.part.job.loss // That would have named it, had it not waited.
 		}
 	}

@@ -63,5 +63,11 @@ func RoughBytes(spec *reprisev1.JobSpec) int {
 	return size
 }
 
+// StateBytes returns about the memory that one reported state of a job keeps from being freed. No rule depends on it.
+func StateBytes(job *reprisev1.Job) int {
+	const perState = 512
+	return perState + RoughBytes(job.Spec) + ResultBytes(job)
+}
+
 // ResultBytes returns the size of a job's result.
 func ResultBytes(job *reprisev1.Job) int { return len(job.Result.GetRaw()) + len(job.Result.GetJson()) }

@@ -246,12 +246,32 @@ func (g *Grid) tally(p *plan) *reprisev1.Tally {
 
 // losePlans follows a loss of the control lane. The lost stretch may have started any plan's next jobs, and their commands must not run twice.
 func (g *Grid) losePlans() {
+	spared := g.sparedPlans()
 	for _, p := range slices.Backward(g.plans.all.Values()) { // Dependents come first, so that each gives this reason.
-		if p.Recovered = g.second(); p.spec().Schedule == nil {
+		if p.Recovered = g.second(); p.spec().Schedule == nil && !spared[p.job.id] {
 			p.Closed = true
 			g.review(p)
 		}
 	}
+}
+
+// sparedPlans returns those that wait, also through others, for a job that keeps its calendar. That can hardly have ended in the lost stretch.
+func (g *Grid) sparedPlans() map[model.JobID]bool {
+	if !g.Rules().KeepsCalendars() {
+		return nil
+	}
+	spared, lasts := map[model.JobID]bool{}, map[model.JobID]bool{}
+	lasting := func(id model.JobID) bool {
+		if _, known := lasts[id]; !known {
+			lasts[id] = g.keepsCalendar(g.job(id))
+		}
+		return lasts[id]
+	}
+	for id, p := range g.plans.all.Scan {
+		spared[id] = slices.ContainsFunc(p.awaited(), lasting)
+		lasts[id] = spared[id] || slices.ContainsFunc(p.Running, func(member uint64) bool { return lasting(model.JobID(member)) })
+	}
+	return spared
 }
 
 func (g *Grid) endClosed(p *plan) {

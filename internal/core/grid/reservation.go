@@ -43,6 +43,10 @@ type reservation struct {
 	listed bool
 	// unanswered says that its cell has stopped waiting for commands that its agent may have.
 	unanswered bool
+	// sure says that it cannot have been open in the history that its job has lost.
+	sure bool
+	// overtaken says that it was due within that history, so the loss alone decides what becomes of its job.
+	overtaken bool
 	payment
 
 	// The rest is overlay.
@@ -160,6 +164,7 @@ func (g *Grid) giveUp(p *part, ids []uint64, dispose func(*reservation)) {
 }
 
 func (g *Grid) tellRefused(p *part, id uint64, reason reprisev1.Reason) {
+	countReason(&g.meters.RefusedBookings, reason)
 	g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Refused{Refused: &journalpb.Refused{Id: id, Reason: reason}}}, p)
 }
 

@@ -60,6 +60,7 @@ func (g *Grid) resume(r *reservation, book *journalpb.Book) reprisev1.Reason {
 		}
 	}
 	if reason == accepted && r.device == old.device {
+		r.sure = old.sure && r.Overlaps(old.Span)
 		g.makeSpare(old, freed.Within(spans.Span{End: r.Start}))
 		freed = freed.After(r.End)
 	}

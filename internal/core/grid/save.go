@@ -163,6 +163,7 @@ func (j *job) save() *journalpb.GridJob {
 		Info: j.encodedInfo, Serving: j.serving,
 		Finishing: j.finishing, Drained: j.drained, Stopped: j.stopped, Failed: j.failed, Verdict: j.verdict,
 		TerminatedBy: j.terminatedBy, Loss: j.loss, Prepaid: int64(j.prepaid), Refusal: j.refusal, Weight: j.weight, Payers: j.payers,
+		HadWindow: j.hadWindow, Sleepers: j.sleepers.silent, SleptUntil: int64(j.sleepers.until),
 	}
 	for _, id := range j.links {
 		saved.Links = append(saved.Links, uint64(id))
@@ -243,6 +244,8 @@ const (
 	kindShift = iota
 	_         // and so does the kind
 	flagWaits = 1 << iota
+	flagSure
+	flagOvertaken
 	flagsEnd
 	twoBits = 3
 )
@@ -278,7 +281,8 @@ func (w *reservationPacker) pack(p *part) []byte {
 		fields[fieldFlags] |= flagIf(r.borrowed, flagBorrowed) | flagIf(r.supervised, flagSupervised) | flagIf(r.movable, flagMovable) |
 			flagIf(r.spread, flagSpread) | flagIf(r.stated, flagStated) | flagIf(r.awaited, flagAwaited) | flagIf(r.kept, flagKept) |
 			flagIf(r.delayed, flagDelayed) | flagIf(r.asked != 0, flagAsked) | flagIf(r.unanswered, flagUnanswered) | flagIf(r.payer != 0, flagPayer) |
-			flagIf(len(r.refunded) > 0, flagRefunded) | flagIf(r.nimble, flagNimble) | flagIf(r.waits, flagWaits)
+			flagIf(len(r.refunded) > 0, flagRefunded) | flagIf(r.nimble, flagNimble) | flagIf(r.waits, flagWaits) |
+			flagIf(r.sure, flagSure) | flagIf(r.overtaken, flagOvertaken)
 		for _, v := range fields {
 			buf = binary.AppendVarint(buf, v)
 		}

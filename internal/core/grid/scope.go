@@ -50,6 +50,7 @@ func (g *Grid) newFault(id uint64, reason reprisev1.Reason, detail string) *faul
 		Id: id, Epoch: uint64(g.Epoch()), At: timestamp(g.now()), Reason: reason, Detail: shorten(detail, maxDetail),
 	}, g.now())
 	g.touchFault(f)
+	countReason(&g.meters.Faults, reason)
 	return f
 }
 

@@ -29,7 +29,7 @@ import (
 var update = flag.Bool("update", false, "rewrite the expected output of the transcripts")
 
 // TestTranscripts runs the files in testdata. A line that starts with ">" is one
-// epoch, 10 ms after the last unless it starts with a duration, and a line that
+// epoch, 10 ms after the last unless it starts with a duration, or "leap" and one, and a line that
 // starts with "?" is a Query. What they give follows, indented. The inputs of
 // an epoch are separated by ";", and messages are prototext with durations for times:
 //
@@ -98,6 +98,7 @@ func play(t *testing.T, script string, reloading bool) string {
 
 func playEpoch(t *testing.T, d *driver, text string) *grid.Outcome {
 	after := 10 * time.Millisecond
+	text, d.leaps = strings.CutPrefix(text, "leap ")
 	first, rest, _ := strings.Cut(text, " ")
 	if duration, err := time.ParseDuration(first); err == nil {
 		after, text = duration, rest

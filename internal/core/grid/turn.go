@@ -139,6 +139,7 @@ func (g *Grid) serve(w *waiter, group []*reservation, earmarked bool) {
 	event := withWindows(g.rankedEvent(reprisev1.QueueEvent_KIND_SERVED, w), group)
 	event.Earmarked = earmarked
 	g.recordQueue(w.part, event)
+	g.meters.waited(max(g.now()-w.Since, 0))
 	g.removeWaiter(w)
 	g.grantTogether(group, w.books, false)
 	for _, r := range group {

@@ -67,6 +67,8 @@ const MaxBody = 16 << 20
 // and a seal or marker is always the first of its entry.
 type Input struct {
 	Kind Kind
+	// Followed says that the same entry has a later crossing to this cell from its own job. The lane's leader sets it.
+	Followed bool
 	// Cell is the destination.
 	Cell CellID
 	// Source is the producer: a cell for crossings, a SessionAddress for client
@@ -87,6 +89,17 @@ type Input struct {
 	Check uint64
 	Body  []byte
 }
+
+// followedBit is added to the kind of a packed crossing.
+const followedBit = 0x80
+
+// BetweenParts reports whether the input is a crossing within one job.
+func (in *Input) BetweenParts() bool {
+	return in.Kind == KindCrossing && CellID(in.Source).Job() == in.Cell.Job()
+}
+
+// SetFollowed sets Followed in a packed crossing.
+func SetFollowed(packed []byte) { packed[0] |= followedBit }
 
 // Checksum is the hash in an arrival stamp.
 func Checksum(body []byte) uint64 { return xxhash.Sum64(body) }
@@ -111,7 +124,9 @@ func (in *Input) Size() int {
 }
 
 func (in *Input) appendFields(buf []byte) []byte {
-	buf = append(buf, byte(in.Kind))
+	if buf = append(buf, byte(in.Kind)); in.Followed {
+		SetFollowed(buf[len(buf)-1:])
+	}
 	buf = binary.AppendUvarint(buf, uint64(in.Cell))
 	buf = binary.AppendUvarint(buf, in.Source)
 	buf = binary.AppendUvarint(buf, in.Seq)
@@ -129,7 +144,10 @@ var ErrMalformed = errors.New("malformed packed data")
 // Read unpacks the first input of buf and returns its packed size. The body aliases buf.
 func (in *Input) Read(buf []byte) (int, error) {
 	r := reader{buf: buf}
-	if in.Kind = Kind(r.byte()); in.Kind >= kindLimit {
+	in.Kind = Kind(r.byte())
+	if in.Followed = in.Kind == KindCrossing|followedBit; in.Followed {
+		in.Kind = KindCrossing
+	} else if in.Kind >= kindLimit {
 		return 0, Later("an input has kind", uint64(in.Kind), uint64(kindLimit-1))
 	}
 	in.Cell = CellID(r.uvarint())

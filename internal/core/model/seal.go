@@ -3,7 +3,11 @@ package model
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 )
+
+// BlindGap is the time from the last seal before a stop to the first of a start that has no clock to go by.
+const BlindGap = Time(time.Second)
 
 // Seal ends an epoch. Its time is the only clock that the machines see.
 type Seal struct {
@@ -24,7 +28,15 @@ type Seal struct {
 	Chained Epoch
 	// Doubted says that the cluster has gone on from a stop, and that its clocks are ahead of Time. Agents hold their devices idle meanwhile.
 	Doubted bool
+	// Leapt says that no monotonic clock has measured the time since the seal before, so far less may have passed. Since semantics 6.
+	Leapt bool
 }
+
+// These are the bits of a seal's last byte, which is left out if none is set.
+const (
+	markDoubted = 1 << iota
+	markLeapt
+)
 
 // Input returns the seal as an input of KindSeal or KindMarker.
 func (s Seal) Input(kind Kind) Input {
@@ -39,8 +51,15 @@ func (s Seal) Input(kind Kind) Input {
 	for _, v := range []uint64{uint64(s.Lanes), uint64(s.Semantics), checkpoint, uint64(s.Settled), uint64(s.Chained)} {
 		body = binary.AppendUvarint(body, v)
 	}
+	var marks byte
 	if s.Doubted {
-		body = append(body, 1)
+		marks |= markDoubted
+	}
+	if s.Leapt {
+		marks |= markLeapt
+	}
+	if marks != 0 {
+		body = append(body, marks)
 	}
 	return Input{Kind: kind, Epoch: s.Epoch, Body: body}
 }
@@ -52,7 +71,10 @@ func (in *Input) Seal() (Seal, error) {
 	checkpoint := r.uvarint()
 	s.Checkpoint, s.Lasting = checkpoint == 1 || checkpoint == 2, checkpoint == 2
 	s.Settled, s.Chained = Epoch(r.uvarint()), Epoch(r.uvarint())
-	s.Doubted = r.at < len(r.buf) && r.uvarint() == 1
+	if r.at < len(r.buf) {
+		marks := r.uvarint()
+		s.Doubted, s.Leapt = marks&markDoubted != 0, marks&markLeapt != 0
+	}
 	if r.failed || s.Lanes < 1 || s.Lanes > MaxLanes {
 		return Seal{}, ErrMalformed
 	}

@@ -4,3 +4,6 @@ package rules
 // of them; that it may keep them through a stall of its link; and that it can pass its windows to a successor.
 // Before, five seconds of silence revoked them, as did every new start.
 func (s Set) HandsOverWindows() bool { return s.Version() >= 6 }
+
+// OutwaitsLeaps says that a seal is marked if logical time has leapt, and that this shortens no wait for an agent.
+func (s Set) OutwaitsLeaps() bool { return s.Version() >= 6 }

@@ -24,3 +24,7 @@ func (s Set) FailsAtAnUntakenShot() bool { return s.Version() >= 5 }
 
 // UndoesLargeCalls says that a large call fails alone if its step meets a limit. Before, that could end the service.
 func (s Set) UndoesLargeCalls() bool { return s.Version() >= 5 }
+
+// GathersCrossings says that a lane marks the crossings between parts that are followed by another in their entry, and that a cell
+// keeps what those cause for the next. Before, each caused crossings of its own, so a split job had one for nearly every message.
+func (s Set) GathersCrossings() bool { return s.Version() >= 6 }

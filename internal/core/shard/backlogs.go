@@ -63,7 +63,7 @@ func (g *Governed) Backlogs(full bool) (backlogs []Backlog) {
 			b.Waiting = max(0, sl.strain.Clients+sl.strain.Results-fewMessages)
 		}
 		if next := sl.inputs.first(); next != nil && (sl.queued || sl.away) && (full || g.time-next.at.time > idleLag) {
-			b.Waiting, b.Lag = b.Waiting+sl.inputs.len(), max(1, time.Duration(g.time-next.at.time))
+			b.Waiting, b.Lag = b.Waiting+sl.inputs.len()+sl.pagedInputs, max(1, time.Duration(g.time-next.at.time))
 		}
 		if sl.lingers--; b.Waiting > 0 {
 			sl.lingers = lingering

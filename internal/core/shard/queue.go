@@ -2,6 +2,7 @@ package shard
 
 import (
 	"container/heap"
+	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -28,6 +29,11 @@ func (q *queue[T]) push(item T) {
 
 // all is good until the next change.
 func (q *queue[T]) all() []T { return q.items[q.head:] }
+
+// replace puts some items in the place of all()[from:to].
+func (q *queue[T]) replace(from, to int, items ...T) {
+	q.items = slices.Replace(q.items, q.head+from, q.head+to, items...)
+}
 
 // first returns nil if the queue is empty. The pointer is good until the next change.
 func (q *queue[T]) first() *T {

@@ -41,6 +41,7 @@ type slot struct {
 	computing
 	backlogged
 	flying
+	paging
 }
 
 func (sl *slot) spend(fuel int64) {
@@ -53,6 +54,7 @@ type pending struct {
 	at      *marker
 	late    *body         // for a crossing or decision that came without its body
 	program *cell.Program // for a start that came without it
+	page    *page         // in place of an input
 }
 
 func (p *pending) size() int { return pendingBytes + len(p.input.Body) }
@@ -142,6 +144,9 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 			if s.expected.len() > 0 && sl.undecided() {
 				return false
 			}
+			if next != nil && next.page != nil && next.at == sl.at && !s.governed.pageIn(sl) {
+				return false
+			}
 			if s.save(sl, sl.at.epoch, limit) {
 				s.enter(sl)
 			}
@@ -206,6 +211,7 @@ func (s *Set) apply(sl *slot) {
 // leave closes the cell's block, and moves it to the next epoch in which it has
 // an input or a timer, if there is one yet.
 func (s *Set) leave(sl *slot) {
+	sl.cell.Flush()
 	if block := sl.cell.Records(); len(block) > 0 {
 		s.sink.Block(s.digest(sl, block), block)
 		s.fuel += int64(len(block))

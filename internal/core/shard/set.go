@@ -125,7 +125,9 @@ func (s *Set) queueInput(next pending) *slot {
 	if !sl.queued {
 		prefetch.Object(sl.cell)
 	}
-	s.rouse(sl)
+	if s.rouse(sl); s.governed != nil {
+		s.governed.mayPage(sl, next.size())
+	}
 	return sl
 }
 

@@ -194,6 +194,15 @@ func addElements(kind Kind, x, y uint64) uint64 {
 	return detmath.Bits(math.Float64frombits(x) + math.Float64frombits(y))
 }
 
+// wordToChange returns an element of an array that may be changed. Apart from the inner loop, nothing changes one in another way.
+func (m *Machine) wordToChange(v, index Value) *uint64 {
+	word := &mutable(v).array()[checkIndex(v, index)]
+	if v.header().owed() && !m.owed.remember(word) {
+		m.CompleteSnapshot()
+	}
+	return word
+}
+
 // sumArray adds from first to last.
 func (m *Machine) sumArray(v Value) Value {
 	kind, total := v.Kind(), uint64(0)
@@ -210,9 +219,9 @@ func (m *Machine) sumArray(v Value) Value {
 
 func arrayMethods() []definition {
 	return []definition{
-		{"add_at", "index, x", func(_ *Machine, c *Call) Value {
+		{"add_at", "index, x", func(m *Machine, c *Call) Value {
 			kind := c.receiver.Kind()
-			slot := &mutable(c.receiver).array()[checkIndex(c.receiver, c.Arg(0))]
+			slot := m.wordToChange(c.receiver, c.Arg(0))
 			*slot = addElements(kind, *slot, elementBits(kind, c.Arg(1)))
 			return None
 		}},

@@ -33,7 +33,11 @@ func (m *Machine) runFrames(t *Thread, end int64) *instruction {
 			p, regs = f.fn.proto, t.stack[f.base:]
 		}
 		if last, f.pc, m.fuel = fetched, fetched.next, end-left; !stopped {
-			break
+			if !m.owed.full() {
+				break
+			}
+			m.CompleteSnapshot()
+			continue
 		}
 		if m.opStart = m.fuel; fetched.cut == cutFormatTuple {
 			m.formatTuple(f, regs)

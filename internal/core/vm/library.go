@@ -248,6 +248,13 @@ func (m *Machine) attrNames(v Value) []string {
 		return v.record().shape.names
 	case KindModule:
 		return v.module().members
+	case KindBuiltin:
+		if b := v.builtin(); m.rules.ListsParameters() {
+			if b.fn == nil {
+				b = m.hostFuncs[b.hostIndex]
+			}
+			return b.params
+		}
 	case KindMatrix:
 		return slices.Sorted(slices.Values(slices.Concat(matrixFields, methodNames[KindMatrix])))
 	case KindInt, KindFloat, KindComplex:

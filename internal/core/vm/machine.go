@@ -64,6 +64,7 @@ type Machine struct {
 	nextMark   header // above every mark in every object
 	// snapshot is the one that is being made, if any.
 	snapshot *Snapshot
+	owed     owedCopies
 	*Scratch
 }
 

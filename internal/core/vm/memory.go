@@ -55,7 +55,13 @@ func (m *Machine) reserveMuch(bytes int64) {
 	m.used += bytes
 }
 
+// errSnapshotFull is shown to nobody. A busy service meets it at every call, so it is not worded anew.
+var errSnapshotFull = Errorf(CodeMemory, "the snapshot would be too large")
+
 func (m *Machine) errMemory() *Error {
+	if m.snapshot != nil {
+		return errSnapshotFull
+	}
 	return Errorf(CodeMemory, "out of memory: the limit is %d bytes of live data", m.limit)
 }
 

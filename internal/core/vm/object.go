@@ -8,17 +8,19 @@ import (
 
 // header starts every object that has an identity. Its top bit says that the
 // object and all it reaches are immutable, and the next that the VM knows of
-// every reference to it (see reuse.go). The rest is scratch space for
-// traversals (see walk), which is never saved and affects no result.
+// every reference to it (see reuse.go). The rest is never saved and affects no result:
+// a bit for arrays that a snapshot has yet to copy, and scratch space for traversals (see walk).
 type header uint64
 
 const (
 	frozenBit header = 1 << 63
 	soleBit   header = 1 << 62
-	flagBits         = frozenBit | soleBit
+	owedBit   header = 1 << 61
+	flagBits         = frozenBit | soleBit | owedBit
 )
 
 func (h header) frozen() bool { return h&frozenBit != 0 }
+func (h header) owed() bool   { return h&owedBit != 0 }
 
 type longString struct {
 	header

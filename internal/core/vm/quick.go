@@ -8,6 +8,7 @@ const maxQuickSum = 1 << 12
 // runQuick is the inner loop, which executes the common cases of the running thread, starting
 // after the given instruction. It returns the last one that it fetched and paid for, the fuel that is
 // left, and whether that instruction has yet to be executed. It sets m.movedFrame if it calls or returns.
+// It also returns once m.owed is full.
 //
 // It must call nothing that is not inlined. Go has no registers that survive a call,
 // so a single one would make every instruction save the loop's variables.
@@ -271,7 +272,10 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 			switch x, i, v := w.value(in.a), w.value(in.b), w.value(in.c); {
 			case !i.isInt():
 			case x.isArray() && i.n < uint64(x.arrayLen()) && v.p == element(x.tag(), 0).p && !(*header)(x.p).frozen():
-				*x.word(i.n) = v.n
+				full := (*header)(x.p).owed() && !m.owed.remember(x.word(i.n))
+				if *x.word(i.n) = v.n; full {
+					return in, left, false
+				}
 				continue
 			case x.is(KindList) && i.n < uint64(len(x.seq().elems)) && !x.seq().frozen():
 				x.seq().elems[i.n] = v
@@ -438,8 +442,11 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 		case quickAddAt:
 			x, i, v := w.value(in.b), w.value(in.c), w.value(in.d)
 			if x.is(KindWords) && i.isInt() && v.isInt() && i.n < uint64(x.arrayLen()) && !(*header)(x.p).frozen() {
+				full := (*header)(x.p).owed() && !m.owed.remember(x.word(i.n))
 				*x.word(i.n) += v.n
-				w.register(in.a).set(None)
+				if w.register(in.a).set(None); full {
+					return in, left, false
+				}
 				continue
 			}
 		}

@@ -30,6 +30,7 @@ type Scratch struct {
 	bound    [maxBuiltinParams]Value // those of any other
 	slots    []Value                 // those of a function, which a builtin may start
 	copies   []Value
+	saving   []Value // what a snapshot starts from
 	buffer   []byte
 	chunk    []byte // what is left of the latest; see blankText
 	pairs    []pair // likewise; see blankPair
@@ -66,6 +67,9 @@ func (s *Scratch) blankArray(kind Kind, n int) Value {
 
 // freeArray takes an array to which nothing refers.
 func (m *Machine) freeArray(v Value) {
+	if (*header)(v.p).owed() {
+		m.CompleteSnapshot()
+	}
 	m.used = max(0, m.used-arrayBytes(v.arrayLen()))
 	m.spareArray(v)
 }

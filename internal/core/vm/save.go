@@ -39,6 +39,7 @@ func (m *Machine) NewEncoder(dst []byte) *Encoder { return m.NewSpillingEncoder(
 // NewSpillingEncoder is NewEncoder with a function that is called whenever much has
 // been written, even in the middle of a value, so that it can Divert those bytes.
 func (m *Machine) NewSpillingEncoder(dst []byte, spill func(*Encoder)) *Encoder {
+	m.CompleteSnapshot()
 	e := &Encoder{
 		spill:  spill,
 		writer: writer{append(dst, stateMagic...)}, walk: m.newWalk(),

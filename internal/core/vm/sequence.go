@@ -200,7 +200,7 @@ func (m *Machine) setIndex(v, key, x Value) {
 	case kind == KindList:
 		mutable(v).seq().elems[checkIndex(v, key)] = x
 	case v.isArray():
-		mutable(v).array()[checkIndex(v, key)] = elementBits(kind, x)
+		*m.wordToChange(v, key) = elementBits(kind, x)
 	case kind == KindMatrix:
 		raise(CodeType, "a matrix cannot be changed; change its .tolist(), and pass that to matrix()")
 	default:

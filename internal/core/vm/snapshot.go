@@ -1,6 +1,6 @@
 package vm
 
-// Snapshot is a copy of a blocked thread, and of a value that may share objects with it. It can take the thread's place later.
+// Snapshot is a copy of a blocked thread, and of a value that may share objects with it. It can take the thread's place after CompleteSnapshot.
 type Snapshot struct {
 	Thread Thread
 	Beside Value
@@ -11,20 +11,25 @@ type Snapshot struct {
 // TakeSnapshot fills an empty snapshot, and reports false if that would take more than so many bytes.
 // The copy costs fuel, but counts as memory only once a census finds it.
 func (m *Machine) TakeSnapshot(s *Snapshot, t *Thread, beside Value, most int64) bool {
-	all := sequenceValue(KindList, len(t.stack)+len(t.frames)+1)
-	rest := all.seq().elems[copy(all.seq().elems, t.stack):]
-	for i, f := range t.frames {
-		if !f.fn.proto.inPrelude() {
-			rest[i] = object(KindFunction, f.fn)
+	m.CompleteSnapshot()
+	all := append(m.saving[:0], t.stack...)
+	for _, f := range t.frames {
+		if all = append(all, Value{}); !f.fn.proto.inPrelude() {
+			all[len(all)-1] = object(KindFunction, f.fn)
 		}
 	}
-	rest[len(t.frames)] = beside
-	all, err := m.copyExactly(s, all, most)
-	if err != nil {
+	all = append(all, beside)
+	defer func() {
+		if clear(all); cap(all) <= maxScratchBytes/valueBytes {
+			m.saving = all
+		}
+	}()
+	if m.copyExactly(s, all, most) != nil {
+		m.DropSnapshot(s)
 		return false
 	}
 	c := Thread{stack: make([]Value, len(t.stack)), random: t.random, peak: t.peak, status: t.status, top: t.top}
-	rest = all.seq().elems[copy(c.stack, all.seq().elems):]
+	rest := all[copy(c.stack, all):]
 	for i, f := range t.frames {
 		if !f.fn.proto.inPrelude() {
 			f.fn = rest[i].function()
@@ -36,22 +41,34 @@ func (m *Machine) TakeSnapshot(s *Snapshot, t *Thread, beside Value, most int64)
 	return true
 }
 
-// DropSnapshot takes one that has not been used, so that nothing else refers to its arrays. The next finds them in the processor's cache.
+// CompleteSnapshot makes the copies that the latest snapshot has put off. Saving the machine does that too.
+func (m *Machine) CompleteSnapshot() { m.owed.pay() }
+
+// DropSnapshot takes the latest if it has not been used, so that nothing else refers to its arrays. The next uses them again.
 func (m *Machine) DropSnapshot(s *Snapshot) {
+	m.owed.cancel()
 	for _, array := range s.arrays {
 		m.spareArray(array)
 	}
 	*s = Snapshot{}
 }
 
-// copyExactly is Copy under a limit of its own. A loop over a dict can go on in the copy.
-func (m *Machine) copyExactly(s *Snapshot, v Value, most int64) (_ Value, err error) {
+// copyExactly replaces values by their copies, under a limit of its own and at the price of copying a list of them. A loop over a dict can go on in the copy.
+func (m *Machine) copyExactly(s *Snapshot, values []Value, most int64) (err error) {
 	used, limit, threshold := m.used, m.limit, m.threshold
 	defer func() {
-		m.used, m.limit, m.threshold, m.snapshot, m.copies = used, limit, threshold, nil, nil
+		m.used, m.limit, m.threshold, m.snapshot = used, limit, threshold, nil
+		m.dropCopies()
 	}()
 	defer catch(&err)
 	m.used, m.limit, m.threshold, m.snapshot = 0, most, 0, s
 	m.enter()
-	return m.copyGraph(v, false), nil
+	m.chargeVisit()
+	m.alloc(objectBytes + int64(len(values))*valueBytes)
+	m.copies = m.copies[:0]
+	w := m.newWalk()
+	for i, v := range values {
+		values[i] = m.copyObject(w, v, deeper(0), false)
+	}
+	return nil
 }

@@ -64,10 +64,14 @@ func (m *Machine) copyGraph(v Value, thaw bool) Value {
 	}
 	m.copies = m.copies[:0]
 	v = m.copyObject(m.newWalk(), v, 0, thaw)
+	m.dropCopies()
+	return v
+}
+
+func (m *Machine) dropCopies() {
 	if clear(m.copies); cap(m.copies) > maxScratchBytes/valueBytes {
 		m.copies = nil
 	}
-	return v
 }
 
 const changeableKinds uint32 = 1<<KindList | 1<<KindDict | 1<<KindSet | 1<<KindInts | 1<<KindFloats | 1<<KindWords
@@ -108,9 +112,13 @@ func (m *Machine) shallowCopy(v Value) Value {
 	}
 	if v.isArray() {
 		c := m.newArray(kind, v.arrayLen())
-		copyBulk(c.array(), v.array())
 		if m.snapshot != nil {
 			m.snapshot.arrays = append(m.snapshot.arrays, c)
+		}
+		if m.snapshot != nil && v.arrayLen() >= leastOwedWords {
+			m.owed.add(v, c)
+		} else {
+			copyBulk(c.array(), v.array())
 		}
 		return c
 	}

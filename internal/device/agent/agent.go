@@ -111,6 +111,8 @@ type Start struct {
 	Trace Trace
 	// StopsWithin is how long the equipment may go on after a command is told to stop, or the agent dies. A successor waits for that.
 	StopsWithin time.Duration
+	// MayNotStop says that StopsWithin is only assumed, so any successor waits for the end of the windows that were not handed over.
+	MayNotStop bool
 }
 
 // New starts it.
@@ -135,7 +137,7 @@ func (s Start) New(env actor.Env, topology *journalpb.Topology, driver Driver) *
 	if s.Trace != nil {
 		start.Predecessor = s.Trace.Left()
 	}
-	if a.lease.terms = (&journalpb.Terms{StopsWithin: int64(s.StopsWithin)}); s.Turn.TakesTerms || a.gridTakesTerms() {
+	if a.lease.terms = (&journalpb.Terms{StopsWithin: int64(s.StopsWithin), MayNotStop: s.MayNotStop}); s.Turn.TakesTerms || a.gridTakesTerms() {
 		start.Terms = a.lease.terms
 	}
 	a.outbox.control(&journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: start}})

@@ -22,6 +22,8 @@ type clock struct {
 	asking bool
 	// floor is where time stands until it has made up for a step back. A window that has ended must not open again.
 	floor model.Time
+	// A seal before staleBefore is from before a leap of logical time, which may have closed a device for longer.
+	staleBefore model.Time
 	// wall is the wall clock less the uptime, at the last look. slept is the uptime at which that last jumped forward, until the time is known again.
 	wall  model.Time
 	slept time.Duration
@@ -78,6 +80,10 @@ func (a *Agent) setTime(m *meshpb.Time) {
 	if back := time.Duration(a.now()-next.offset) - a.env.Uptime(); a.clock.set && back <= longestStandstill {
 		next.floor = a.now()
 	}
+	told := next.offset + model.Time(a.env.Uptime())
+	if next.staleBefore = min(a.clock.staleBefore, told); a.clock.set && told > a.now()+model.Lead {
+		next.staleBefore = a.now() + model.Lead
+	}
 	a.due = a.due || next.offset != offset || next.slept != a.clock.slept
 	a.clock = next
 }
@@ -86,5 +92,8 @@ func (a *Agent) setTime(m *meshpb.Time) {
 func (a *Agent) catchUp(sealed model.Time) {
 	if behind := sealed - a.now(); behind > 0 {
 		a.clock.offset, a.due = sealed-model.Time(a.env.Uptime()), true
+		if behind > model.Lead {
+			a.clock.staleBefore = sealed
+		}
 	}
 }

@@ -36,7 +36,7 @@ type lease struct {
 	// Unless quietAt is 0, the grid does not hear it, and no later seal renews the lease.
 	quietAt model.Time
 	// doubted says that logical time may be far behind the true time, as after a long stop. A window that ran then would take time that is
-	// another's, or closed, so that stretch counts as a lapse. heldIdle says that the one which is yet to be reported has had some of it.
+	// another's, or closed, so that stretch counts as a lapse. So does one in which a leap of time has it wait longer for its predecessor. heldIdle says that the one which is yet to be reported has had some of it.
 	doubted, heldIdle bool
 	// wanted is the latest epoch that the grid wants confirmed, and confirmed the latest that it has been sent.
 	wanted, confirmed model.Epoch
@@ -70,6 +70,8 @@ func (a *Agent) current(now model.Time) bool { return now < a.currentUntil() }
 func (a *Agent) currentUntil() model.Time {
 	switch {
 	case a.clock.slept != 0 || a.lease.doubted || a.departure.lettingGo():
+		return 0
+	case a.lease.inForce && a.gridTime < a.clock.staleBefore:
 		return 0
 	case a.lease.inForce:
 		return model.LeaseEnd(a.lease.renewedAt(a.gridTime))
@@ -132,7 +134,7 @@ func (a *Agent) noteNews(update *meshpb.ScheduleUpdate) {
 	}
 	a.lease.doubted = update.GetDoubted()
 	a.lease.heldIdle = a.lease.heldIdle || a.lease.doubted
-	lapsed := now >= model.LeaseEnd(renewed) || a.lease.heldIdle
+	lapsed := now >= model.LeaseEnd(renewed) || a.lease.heldIdle || a.gridTime < a.clock.staleBefore
 	if w := a.lease.awaiting; w != nil && w.fixedAt(model.Time(update.GetTime())) {
 		lapsed, a.lease.awaiting = lapsed || now >= overdueAt(w.Start, w.End), nil
 	}

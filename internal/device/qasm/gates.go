@@ -347,7 +347,7 @@ func merge(ops []Op) (product Gate, ok bool) {
 		if i > 0 && (!sameQubit || g.Controls != product.Controls || g.ControlValues != product.ControlValues) {
 			return Gate{}, false
 		}
-		g.Matrix, g.Target = g.Matrix.times(product.Matrix), max(g.Target, product.Target)
+		g.Matrix, g.Target = g.Matrix.Times(product.Matrix), max(g.Target, product.Target)
 		product = g
 	}
 	return product, true

@@ -38,7 +38,8 @@ func (m Matrix) plus(n Matrix) Matrix {
 	return Matrix{m[0] + n[0], m[1] + n[1], m[2] + n[2], m[3] + n[3]}
 }
 
-func (m Matrix) times(n Matrix) Matrix {
+// Times returns the product, in which n acts first.
+func (m Matrix) Times(n Matrix) Matrix {
 	return Matrix{
 		m[0]*n[0] + m[1]*n[2], m[0]*n[1] + m[1]*n[3],
 		m[2]*n[0] + m[3]*n[2], m[2]*n[1] + m[3]*n[3],

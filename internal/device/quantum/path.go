@@ -2,6 +2,7 @@ package quantum
 
 import (
 	"context"
+	"math"
 
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 )
@@ -52,20 +53,18 @@ func (p *path) do(ctx context.Context, m move) error {
 }
 
 func (p *path) catchUp(ctx context.Context) error {
+	merger := merger{state: p.state, touched: len(p.state) - 1}
 	if p.isStale {
 		p.state.restart()
+		merger.touched = 0
 	}
 	for _, m := range p.owed {
-		if err := ctx.Err(); err != nil {
+		if err := merger.make(ctx, m); err != nil {
 			return err
-		} else if m.op.Kind == qasm.OpGate {
-			p.state.apply(&m.op.Gate)
-		} else {
-			p.state.collapse(m.op, m.found, m.odds)
 		}
 	}
 	p.owed, p.isStale = p.owed[:0], false
-	return nil
+	return merger.flush(ctx, math.MaxUint32)
 }
 
 // turn follows what the operation at pc has found, or where it has jumped.
@@ -90,10 +89,10 @@ func (p *path) spend(bytes int) bool {
 	return true
 }
 
-// leave lets the caller change the state.
-func (p *path) leave(ctx context.Context) error {
+// stray takes the shot off what is remembered, by a gate that the circuit lacks.
+func (p *path) stray(ctx context.Context, g qasm.Gate) error {
 	p.at = nil
-	return p.catchUp(ctx)
+	return p.do(ctx, move{op: &qasm.Op{Kind: qasm.OpGate, Gate: g}})
 }
 
 func (p *path) odds(ctx context.Context, qubit int) ([2]float64, error) {

@@ -2,6 +2,7 @@ package quantum
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -53,6 +54,29 @@ func TestAKnownPathIsNotSimulatedAgain(t *testing.T) {
 	for shot := range 10 {
 		if err := s.shot(context.Background()); err != nil || s.path.isStale != (shot >= 2) {
 			t.Fatalf("shot %d: left the state alone: %v, %v", shot, s.path.isStale, err)
+		}
+	}
+}
+
+func TestMergedGatesGiveTheStateOfSingleOnes(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	gates := []string{"x", "h", "t", "rz(0.3)", "U(1, 2, 3)", "cx", "cz", "cp(0.7)", "crx(0.4)", "negctrl @ x", "negctrl @ h", "swap", "ccx"}
+	for range 300 {
+		source := "qubit[6] q; bit[6] c;"
+		for range 1 + random.IntN(30) {
+			n, q := random.IntN(len(gates)), random.Perm(6)
+			source += fmt.Sprintf([]string{"%s q[%[2]d];", "%s q[%[2]d], q[%[3]d];", "%s q[%d], q[%d], q[%d];"}[min(n/5, 1)+n/12], gates[n], q[0], q[1], q[2])
+		}
+		s := samplerOf(t, source+"c = measure q;", Noise{})
+		if err := s.prepare(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		want := newState(s.Qubits)
+		for _, op := range s.body {
+			want.apply(&op.Gate)
+		}
+		if !slices.EqualFunc(s.path.state, want, func(a, b complex128) bool { return probability(a-b) < 1e-24 }) {
+			t.Fatalf("%s gives another state", source)
 		}
 	}
 }

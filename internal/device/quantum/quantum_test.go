@@ -194,3 +194,19 @@ func BenchmarkSample(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLayers has rotations on every qubit, between chains of controlled gates.
+func BenchmarkLayers(b *testing.B) {
+	const turns = "for int i in [0:%[1]d-1] { ry(0.3+i) q[i]; rz(0.7*i+1) q[i]; }"
+	for _, qubits := range []int{4, 14} {
+		for _, gate := range []string{"cx", "cz", "crx(0.4)"} {
+			source := fmt.Sprintf("qubit[%[1]d] q; bit[%[1]d] c; for int n in [1:2] { "+turns+" for int i in [1:%[1]d-1] %[2]s q[i-1], q[i]; } "+turns+" c = measure q;", qubits, gate)
+			b.Run(fmt.Sprintf("qubits=%d/%s", qubits, gate), func(b *testing.B) {
+				circuit, random := compile(b, source, nil), rand.New(rand.NewPCG(1, 2))
+				for b.Loop() {
+					_ = quantum.Sample(b.Context(), circuit, 100, quantum.Noise{OneQubit: 1e-4, TwoQubit: 1e-3}, random, func(string) error { return nil })
+				}
+			})
+		}
+	}
+}

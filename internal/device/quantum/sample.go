@@ -177,12 +177,11 @@ var paulis = [4]qasm.Matrix{qasm.Identity, qasm.PauliX, qasm.PauliY, qasm.PauliZ
 
 // depolarise applies a uniformly random Pauli string, other than the identity.
 func (s *sampler) depolarise(ctx context.Context, qubits uint32) error {
-	if err := s.path.leave(ctx); err != nil {
-		return err
-	}
 	choice := 1 + s.random.Uint64N(1<<(2*bits.OnesCount32(qubits))-1)
 	for ; choice != 0; choice, qubits = choice>>2, qubits&(qubits-1) {
-		s.path.state.apply(&qasm.Gate{Matrix: paulis[choice&3], Target: bits.TrailingZeros32(qubits)})
+		if err := s.path.stray(ctx, qasm.Gate{Matrix: paulis[choice&3], Target: bits.TrailingZeros32(qubits)}); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -20,15 +20,25 @@ func (s state) restart() {
 	s[0] = 1
 }
 
-func (s state) apply(g *qasm.Gate) {
+func (s state) apply(g *qasm.Gate) { s.applyAmong(g, len(s)-1) }
+
+// applyAmong is for a state in which all qubits but those of a mask are 0.
+func (s state) applyAmong(g *qasm.Gate, qubits int) {
 	m, target := g.Matrix, 1<<g.Target
+	isFlip, isPhase := m == qasm.PauliX, m[0] == 1 && m[1] == 0 && m[2] == 0
 	// Visit the indices that have the target clear and the controls as
 	// required, by counting through the subsets of the remaining bits.
-	free := (len(s) - 1) &^ (target | int(g.Controls))
+	free := qubits &^ (target | int(g.Controls))
 	for subset := 0; ; {
 		i := subset | int(g.ControlValues)
-		zero, one := s[i], s[i|target]
-		s[i], s[i|target] = m[0]*zero+m[1]*one, m[2]*zero+m[3]*one
+		switch zero, one := s[i], s[i|target]; {
+		case isFlip:
+			s[i], s[i|target] = one, zero
+		case isPhase:
+			s[i|target] = m[3] * one
+		default:
+			s[i], s[i|target] = m[0]*zero+m[1]*one, m[2]*zero+m[3]*one
+		}
 		if subset = (subset - free) & free; subset == 0 {
 			return
 		}

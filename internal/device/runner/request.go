@@ -19,6 +19,7 @@ type Request struct {
 	Stream  bool            `json:"stream"`
 	Packed  bool            `json:"packed"`
 	Follows bool            `json:"follows"`
+	Timed   bool            `json:"timed"`
 	Inputs  qasm.Inputs     `json:"-"`
 	// Circuit parses the program of a command to a quantum device, once for all its rows.
 	Circuit func() (*qasm.Program, error) `json:"-"`
@@ -34,16 +35,18 @@ func DecodeStrictly(data []byte, into any) error {
 	return decoder.Decode(into)
 }
 
-// Request decodes the command.
+// Request decodes the command. A timed one's time runs from then.
 func (t *Task) Request() (r Request, err error) {
 	var decoded struct {
 		Request
 		Given map[string]any `json:"inputs"`
 	}
 	if err := DecodeStrictly([]byte(t.Command.Payload.GetJson()), &decoded); err != nil {
-		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs, stream, packed and follows: %w", err)
+		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs, stream, packed, follows and timed: %w", err)
 	}
-	r = decoded.Request
+	if r = decoded.Request; r.Timed {
+		t.startStopwatch()
+	}
 	r.Circuit = sync.OnceValues(func() (*qasm.Program, error) {
 		var source string
 		if json.Unmarshal(r.Program, &source) != nil {

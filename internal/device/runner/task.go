@@ -63,6 +63,7 @@ type Task struct {
 	bytes    int
 	settings []byte
 	later    []byte
+	watch    stopwatch
 }
 
 // answer has the settings that it was made under.
@@ -89,7 +90,16 @@ func newTask(now model.Time, command *agent.Command, device *reprisev1.Device) *
 
 // AwaitNews waits until the agent's news is recent enough to start work on the device, or the context ends.
 func (t *Task) AwaitNews(ctx context.Context) {
-	for ctx.Err() == nil && !t.Command.MayStart(t.startAt+model.Time(t.Elapsed())) {
+	mustWait := func() bool { return ctx.Err() == nil && !t.Command.MayStart(t.startAt+model.Time(t.Elapsed())) }
+	if !mustWait() {
+		return
+	}
+	t.mu.Lock()
+	if t.stopStopwatch() {
+		defer t.startStopwatch()
+	}
+	t.mu.Unlock()
+	for mustWait() {
 		time.Sleep(PollInterval)
 	}
 }
@@ -126,6 +136,7 @@ func (t *Task) SetLaterSettings(json []byte) {
 // report hands over the answers so far, and returns the outcome if they included it.
 func (t *Task) report(report agent.Reporter, announced *[]byte) (outcome *agent.Result) {
 	t.mu.Lock()
+	t.stateTimeIfDue()
 	answers := t.answers
 	t.answers, t.bytes = nil, 0
 	t.mu.Unlock()
@@ -150,6 +161,9 @@ func (t *Task) Answer(flags model.Flags, key int, payload []byte) {
 	defer t.mu.Unlock()
 	if t.ctx.Err() == nil {
 		at := t.startAt + model.Time(t.Elapsed())
+		if flags&model.FlagLast != 0 && t.stopStopwatch() {
+			t.stateTime(at)
+		}
 		t.bytes += len(payload)
 		t.answers = append(t.answers, answer{agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload, LaterSettings: t.later}, t.settings})
 	}
@@ -176,6 +190,7 @@ func (t *Task) finishAt(at model.Time, err error) {
 	t.cancel()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.stopStopwatch()
 	if !slices.ContainsFunc(t.answers, func(a answer) bool { return a.At <= at }) {
 		t.answers = []answer{{agent.Result{At: at, Flags: model.FlagLast | model.FlagError, Payload: []byte(err.Error())}, t.settings}}
 	}

@@ -1,10 +1,15 @@
 package runner
 
 import (
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 )
 
@@ -18,5 +23,44 @@ func TestAnInputOfNoneIsRefused(t *testing.T) {
 	}
 	if _, err := request(`{"phi": 0.5, "theta": null}`); err == nil || !strings.Contains(err.Error(), `"theta" is None`) {
 		t.Errorf("None gave %v", err)
+	}
+}
+
+func TestATimedCommandStatesItsTimeWithoutTheAgentsPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		payload := &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: `{"program": "", "shots": 1, "timed": true}`}}
+		task := newTask(0, &agent.Command{Payload: payload, Window: &agent.Window{End: model.Time(time.Minute)}}, nil)
+		time.Sleep(time.Second / 5) // It waits for its device.
+		if _, err := task.Request(); err != nil {
+			t.Fatal(err)
+		}
+		var heard statements
+		poll := func(times int) {
+			for range times {
+				time.Sleep(PollInterval)
+				task.report(&heard, new([]byte))
+			}
+		}
+		if poll(250); len(heard.seconds) != 2 {
+			t.Errorf("in a quarter of a second, it stated %v", heard.seconds)
+		}
+		time.Sleep(5 * time.Second)
+		poll(21)
+		task.Answer(model.FlagLast, 0, nil)
+		if poll(200); !slices.Equal(heard.seconds, []float64{0.1, 0.1, 0.07}) {
+			t.Errorf("in all, it stated %v", heard.seconds)
+		}
+	})
+}
+
+type statements struct {
+	agent.Reporter
+	seconds []float64
+}
+
+func (s *statements) Answer(_ *agent.Command, result *agent.Result) {
+	var stated map[string]float64
+	if json.Unmarshal(result.Payload, &stated) == nil {
+		s.seconds = append(s.seconds, stated["device_seconds"])
 	}
 }

@@ -23,7 +23,9 @@ type Filler struct {
 	feed            subscription
 	feeder, replica model.NodeID
 	current         bool
-	shards          feed.Shards
+	// Whole says that the feeder has room for whole entries, which come before their commit.
+	Whole  bool
+	shards feed.Shards
 	// tail decides which entries enter the window before their commit, and pending are those.
 	tail    fence.Tail
 	pending []*entry
@@ -51,12 +53,13 @@ func (f *Filler) stop() {
 	f.current = false
 }
 
-// wanted returns the shards to be fed.
-func (f *Filler) wanted() feed.Shards {
-	if feed.Whole(bits.OnesCount32(uint32(f.shards))) || len(f.pending) > 0 {
-		return feed.All(f.lane)
+// wanted returns the shards to be fed. A worker that gives up whole entries first lets those that it has run be committed, as it may have to compare them.
+func (f *Filler) wanted() (_ feed.Shards, committedOnly bool) {
+	whole := f.Whole && f.current && f.shards != 0 || feed.Whole(bits.OnesCount32(uint32(f.shards)))
+	if whole || len(f.pending) > 0 {
+		return feed.All(f.lane), !whole
 	}
-	return f.shards
+	return f.shards, false
 }
 
 // Take puts a feed's entries in the window.
@@ -135,8 +138,8 @@ func (f *Filler) room(unread uint64) uint64 { return f.window.span - min(f.windo
 // Flush gives the feed more credit, and stirs the copies that have something to read. While the worker catches up,
 // the credit follows the hindmost copy, since a replica must search the whole lane for each that is left behind.
 func (f *Filler) Flush() {
-	if wanted := f.wanted(); wanted != f.feed.shards {
-		if f.feed.shards = wanted; f.feed.open() {
+	if wanted, committedOnly := f.wanted(); wanted != f.feed.shards || committedOnly != f.feed.committedOnly {
+		if f.feed.shards, f.feed.committedOnly = wanted, committedOnly; f.feed.open() {
 			f.feed.renew()
 		}
 	}

@@ -21,10 +21,11 @@ const (
 
 // subscription gets a replica to send a lane's entries in order, over a network that may lose or repeat them.
 type subscription struct {
-	env     actor.Env
-	lane    model.LaneID
-	shards  feed.Shards
-	session uint64
+	env           actor.Env
+	lane          model.LaneID
+	shards        feed.Shards
+	session       uint64
+	committedOnly bool
 	// replica is 0 while nothing is subscribed to.
 	replica model.NodeID
 
@@ -55,7 +56,9 @@ func (s *subscription) stop() {
 
 func (s *subscription) renew() {
 	s.renewAt = s.env.Uptime() + renewEvery
-	s.send(&meshpb.Subscribe{Shards: uint32(s.shards), Session: s.session, Attempt: s.attempt, Next: s.next, Limit: s.limit, Received: s.received})
+	s.send(&meshpb.Subscribe{
+		Shards: uint32(s.shards), Session: s.session, Attempt: s.attempt, Next: s.next, Limit: s.limit, Received: s.received, CommittedOnly: s.committedOnly,
+	})
 }
 
 func (s *subscription) send(m *meshpb.Subscribe) {

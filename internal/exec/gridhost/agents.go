@@ -63,8 +63,10 @@ func (h *Host) agent(node model.NodeID) *agentWatch {
 	return h.schedules.agents[node]
 }
 
-func (h *Host) update(since model.Epoch, schedule *journalpb.Schedule) *meshpb.ScheduleUpdate {
-	return &meshpb.ScheduleUpdate{Epoch: uint64(h.seal.Epoch), Since: uint64(since), Schedule: schedule, Time: int64(h.seal.Time), Doubted: h.seal.Doubted}
+func (h *Host) update(node model.NodeID, since model.Epoch, schedule *journalpb.Schedule) *meshpb.ScheduleUpdate {
+	return &meshpb.ScheduleUpdate{
+		Epoch: uint64(h.seal.Epoch), Since: uint64(since), Schedule: schedule, Time: int64(h.seal.Time), Doubted: h.seal.Doubted || h.grid.Outwaits(node),
+	}
 }
 
 func (h *Host) pushesTo(a *agentWatch) bool { return !h.unvouched && h.env.Uptime() < a.expires }
@@ -84,7 +86,7 @@ func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 		if h.grid.Rules().NamesALateGrid() {
 			change.DecidedAfter = int64(h.env.Now() - h.seal.Time)
 		}
-		update := h.update(a.changed, change)
+		update := h.update(node, a.changed, change)
 		a.changed, a.changes = h.seal.Epoch, append(a.changes[max(0, len(a.changes)+1-keptChanges):], update)
 		if h.pushesTo(a) {
 			h.env.Send(a.addr, update)
@@ -100,7 +102,7 @@ func (h *Host) pushSchedules(changes []*journalpb.Schedule) {
 func (h *Host) renewLeases() {
 	for _, node := range slices.Sorted(maps.Keys(h.schedules.agents)) {
 		if a := h.schedules.agents[node]; a.changed != h.seal.Epoch && h.pushesTo(a) {
-			h.env.Send(a.addr, h.update(a.changed, nil))
+			h.env.Send(a.addr, h.update(node, a.changed, nil))
 		}
 	}
 }
@@ -118,10 +120,10 @@ func (h *Host) watchSchedule(from actor.Addr, have model.Epoch) {
 				h.env.Send(from, update)
 			}
 		}
-		h.env.Send(from, h.update(a.changed, nil))
+		h.env.Send(from, h.update(from.Node, a.changed, nil))
 	} else if now >= a.wholeAt {
 		a.wholeAt = now + copies.TickEvery/2
-		whole := h.update(0, h.grid.Schedule(from.Node))
+		whole := h.update(from.Node, 0, h.grid.Schedule(from.Node))
 		whole.Whole = true
 		h.env.Send(from, whole)
 	}

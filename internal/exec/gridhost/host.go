@@ -14,8 +14,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cache"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/clock"
 	"github.com/reprise-grid/reprise/internal/journal/lane/control"
@@ -47,6 +47,7 @@ type Host struct {
 	jobs      jobUpdates
 	queries   queries
 	live      liveJobs
+	losses    []lossSample
 	// save is the checkpoint that is being made, if one is.
 	save *save
 }
@@ -125,6 +126,8 @@ func (h *Host) receive(from actor.Addr, msg any) {
 	case *meshpb.WatchGrid:
 		h.jobs.asked = jobWatch{from, model.Epoch(m.Epoch)}
 		h.watchJobs()
+	case GetOutlook:
+		h.env.Send(from, h.grid.Outlook())
 	case *meshpb.GetHoldings:
 		h.env.Send(from, h.holdings())
 	case *meshpb.WhoHearsAgent:
@@ -169,6 +172,7 @@ func (h *Host) tick() {
 	if h.subscriber.Restored() {
 		h.upload()
 		h.reportSilentAgents()
+		h.sampleLosses()
 		h.toOwnLane(control.Congested(h.markers.congested()))
 		h.toOwnLane(control.GridAt(h.seal.Epoch))
 		if h.leading() {
@@ -185,6 +189,7 @@ func (h *Host) Restore(epoch model.Epoch, checkpoint *journalpb.ShardCheckpoint)
 	h.seal, h.unsealed, h.save = model.Seal{Epoch: epoch}, false, nil
 	h.markers, h.schedules, h.jobs = markers{first: epoch + 1}, schedules{}, jobUpdates{since: epoch}
 	h.changes.Restart(epoch)
+	h.losses = nil
 	bug := copies.Contain(h.containsPanics, func() {
 		if h.grid, err = grid.Load(checkpoint.State); err == nil {
 			h.live = liveJobsOf(h.grid)

@@ -11,8 +11,8 @@ import (
 )
 
 // keepUpdates is how far back, in logical time, a gateway can resume watching jobs.
-// With more than keepBulk of arguments and results, it is less.
-const keepUpdates, keepBulk = 30 * time.Second, 32 << 20
+// With more than keepBulk in memory, it is less.
+const keepUpdates, keepBulk = 30 * time.Second, 48 << 20
 
 // jobUpdates pushes changed jobs to gateways.
 type jobUpdates struct {
@@ -59,7 +59,7 @@ func (j *jobUpdates) add(env actor.Env, seal model.Seal, outcome *grid.Outcome) 
 	}
 	bulk := 0
 	for _, job := range outcome.Jobs {
-		bulk += grid.Bulk(job)
+		bulk += grid.StateBytes(job)
 	}
 	j.since, j.recent, j.bulk = seal.Epoch, append(j.recent, jobUpdate{seal.Time, msg, bulk}), j.bulk+bulk
 	j.watchers = slices.DeleteFunc(j.watchers, func(w jobWatcher) bool { return env.Uptime() > w.expires })

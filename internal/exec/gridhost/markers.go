@@ -25,18 +25,24 @@ const (
 	congestedEpochs = 6000
 	// heldOverhead is about what an epoch or a decision takes in memory besides its body.
 	heldOverhead = 128
+	// A resting lane is sent markers without decisions once in restingGap of logical time. The hashes lag by that much more.
+	restingGap = model.Time(100 * time.Millisecond)
 )
 
 // markers keeps each epoch's decisions until every lane has them.
 type markers struct {
-	first    model.Epoch
+	first model.Epoch
+	// time is that of the latest seal.
+	time     model.Time
 	epochs   []decided
 	bytes    int
 	watchers []*markerWatcher
 }
 
 type decided struct {
-	marker    []byte
+	marker []byte
+	// awaited says that even a resting lane is to have it at once.
+	awaited   bool
 	decisions []model.Input
 	// bytes is about what it takes in memory, and more than it does in entries.
 	bytes int
@@ -55,6 +61,8 @@ type markerWatcher struct {
 func (m *markers) add(seal model.Seal, decisions []model.Input) {
 	marker := seal.Input(model.KindMarker)
 	next := decided{marker: marker.Append(nil), decisions: decisions, bytes: heldOverhead}
+	// Every host goes by the seals, so all send the same markers together.
+	next.awaited, m.time = seal.Checkpoint || seal.Time/restingGap != m.time/restingGap, seal.Time
 	for i := range decisions {
 		next.bytes += heldOverhead + len(decisions[i].Body)
 	}
@@ -96,6 +104,9 @@ func (m *markers) push(env actor.Env) {
 
 func (m *markers) pushTo(env actor.Env, w *markerWatcher) {
 	last := min(m.first+model.Epoch(len(m.epochs))-1, w.limit)
+	for w.asked.Resting && last > w.sent && last >= m.first && last < w.limit && !m.epochs[last-m.first].concerns(w.lane) {
+		last--
+	}
 	for w.sent+1 >= m.first && w.sent < last {
 		msg := &meshpb.Markers{First: uint64(w.sent + 1)}
 		for size := 0; w.sent < last && size < markersBytes; w.sent++ {
@@ -122,6 +133,10 @@ func (w *markerWatcher) sendPiece(env actor.Env, d *decided) {
 		piece := s2.EncodeSnappy(nil, d.piece(w.lane, model.CellID(w.asked.FromCell)))
 		env.Send(w.addr, &meshpb.Markers{First: uint64(w.sent + 1), FromCell: w.asked.FromCell, Entries: [][]byte{piece}})
 	}
+}
+
+func (d *decided) concerns(lane model.LaneID) bool {
+	return d.awaited || slices.ContainsFunc(d.decisions, func(in model.Input) bool { return in.Cell.Lane() == lane })
 }
 
 // fits reports whether a lane's decisions go into one entry.

@@ -91,5 +91,6 @@ func (h *Host) holdings() *meshpb.Holdings {
 		}
 		all.ByAgent[uint32(a.Node)] = holding
 	}
+	h.describeDevices(all)
 	return all
 }

@@ -315,7 +315,7 @@ func (m *Manager) assign(lane *servedLane, leader model.NodeID, msg *meshpb.Assi
 	lane.term, lane.answered, lane.leaderAhead = msg.Term, true, time.Duration(msg.Stamp)-m.env.Uptime()
 	lane.answeredAt = m.env.Uptime()
 	var wanted [model.ShardsPerLane]*meshpb.Assignment
-	tapped := tapOrders{leader: leader, feeder: model.NodeID(msg.Feeder), replica: model.NodeID(msg.Replica), accountGap: time.Duration(msg.AccountGap)}
+	tapped := tapOrders{leader: leader, feeder: model.NodeID(msg.Feeder), replica: model.NodeID(msg.Replica), accountGap: time.Duration(msg.AccountGap), whole: msg.Whole}
 	for _, a := range msg.Shards {
 		wanted[a.Shard%model.ShardsPerLane] = a
 		tapped.shards |= 1 << (a.Shard % model.ShardsPerLane)

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"maps"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func ceilingBehind() uint32 {
 	return uint32(lowest)
 }
 
-// After its lane's outage a cell owes every epoch that it missed, and only a ceiling could keep it from owing as much for each new one.
+// Cells that send more than their lane can carry owe more with each epoch, and only a ceiling could end that.
 func TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp(t *testing.T) {
 	knownbug.Fails(t, "it still sends")
 	const epochs = 200
@@ -55,7 +56,6 @@ func TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp(t *testing.T) {
 }
 
 func TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed(t *testing.T) {
-	knownbug.Fails(t, "its neighbours get no more inputs")
 	c := restoredCopy(t, meansOf(t, 1<<30), nil)
 	defer c.closeCells()
 	b := &bench{t: t, Set: c.cells.Set}
@@ -69,5 +69,37 @@ func TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed(t *testing.T) {
 		if b.drain(); !c.subscriber.HasRoom() {
 			t.Fatalf("with one cell %d epochs behind, its neighbours get no more inputs", b.epoch)
 		}
+	}
+}
+
+func TestInputsThatWaitedOnTheDiskChangeNothing(t *testing.T) {
+	run := func(behind bool) (outputs map[string]string, most int) {
+		b := newBench(t, 1<<30)
+		b.outputs = map[string]string{}
+		b.startMain(cellOf(1), "while True:\n        m = recv(timeout = 0.025)\n        emit('got', m and (m.tag, len(m.value)))", nil)
+		if b.drain(); behind {
+			b.managed.Throttle([]model.CellID{cellOf(1)})
+		}
+		for epoch := range 1500 {
+			if b.mark(epoch == 700); epoch%100 == 99 {
+				b.decide(cellOf(1), &journalpb.Decision{Kind: &journalpb.Decision_Slow{Slow: &journalpb.Slow{Worker: 1, Millicores: 900}}})
+			}
+			for i := range max(0, epoch%9-3) {
+				item := model.Item{Tag: int64(10*epoch + i), Payload: make([]byte, 7000+epoch)}
+				b.push(model.Input{Kind: model.KindClient, Cell: cellOf(1), Source: 9, Body: item.Append(nil)})
+			}
+			b.drain()
+			most = max(most, b.Backlog())
+		}
+		b.managed.Throttle(nil)
+		b.mark(false)
+		if b.drain(); b.Backlog() != 0 || b.Complete() != b.epoch-1 {
+			t.Errorf("%d bytes are left, and the cell is done through epoch %d", b.Backlog(), b.Complete())
+		}
+		return b.outputs, most
+	}
+	want, _ := run(false)
+	if got, most := run(true); !maps.Equal(got, want) || len(want) < 1000 || most > 3<<20 {
+		t.Errorf("with up to %d bytes in memory, its %d outputs are the same: %v", most, len(want), maps.Equal(got, want))
 	}
 }

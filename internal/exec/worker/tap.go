@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/feed"
+	"github.com/reprise-grid/reprise/internal/journal/lane/shortcut"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
@@ -18,6 +19,7 @@ type tapOrders struct {
 	// feeder, unless 0, feeds the tap in the leader's place.
 	feeder     model.NodeID
 	accountGap time.Duration
+	whole      bool
 }
 
 type tapTick struct{}
@@ -29,6 +31,7 @@ type tap struct {
 	lane   model.LaneID
 	leader model.NodeID
 	filler *copies.Filler
+	ways   shortcut.Ways
 
 	// account is nil until a copy says something, and then holds about so many bytes.
 	account *meshpb.Account
@@ -56,7 +59,7 @@ func (t *tap) Receive(from actor.Addr, msg any) {
 		a := t.accountFor(len(m.Digests))
 		a.Reports = append(a.Reports, m)
 	case tapOrders:
-		t.leader, t.gap = m.leader, m.accountGap
+		t.leader, t.gap, t.filler.Whole = m.leader, m.accountGap, m.whole
 		t.filler.Follow(m.shards, cmp.Or(m.feeder, m.leader), m.replica)
 	case tapTick:
 		actor.OnBeat(t.env, copies.TickEvery, m)
@@ -70,6 +73,8 @@ func (t *tap) receiveFromLane(from actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.Feed:
 		t.filler.Take(m)
+	case *meshpb.Shortcuts:
+		t.ways.Set(t.env, m)
 	case *meshpb.Fence:
 		t.env.Send(from, t.filler.Answer(m))
 	case *meshpb.Answers:
@@ -102,6 +107,7 @@ func (t *tap) accountFor(bytes int) *meshpb.Account {
 
 func (t *tap) sendAccount() {
 	if t.account != nil {
+		t.ways.Vouch(t.env, t.lane, t.account.Vouches)
 		t.env.Send(actor.Addr{Node: t.leader, Port: actor.LanePort(t.lane)}, t.account)
 		t.account, t.bytes = nil, 0
 	}

@@ -116,7 +116,9 @@ func (x *Heard) GetTerms() *Terms {
 type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For how many nanoseconds its equipment may go on after a command is told to stop, or the agent dies.
-	StopsWithin   int64 `protobuf:"varint,1,opt,name=stops_within,json=stopsWithin,proto3" json:"stops_within,omitempty"`
+	StopsWithin int64 `protobuf:"varint,1,opt,name=stops_within,json=stopsWithin,proto3" json:"stops_within,omitempty"`
+	// Nobody has said that the equipment can be stopped, so a successor takes a command to run until its window ends.
+	MayNotStop    bool `protobuf:"varint,2,opt,name=may_not_stop,json=mayNotStop,proto3" json:"may_not_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *Terms) GetStopsWithin() int64 {
 		return x.StopsWithin
 	}
 	return 0
+}
+
+func (x *Terms) GetMayNotStop() bool {
+	if x != nil {
+		return x.MayNotStop
+	}
+	return false
 }
 
 // From a journal node: no control replica hears this incarnation. Its lease is renewed no further until it speaks.
@@ -410,12 +419,10 @@ func (x *HandedWindow) GetIdleSince() int64 {
 
 // Makes a start depend on this incarnation, or with 0 none, being the last, and being done with its devices.
 type Claim struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Nobody has said that the equipment can be stopped, so a command is taken to run until its window ends.
-	OutwaitsWindows bool `protobuf:"varint,2,opt,name=outwaits_windows,json=outwaitsWindows,proto3" json:"outwaits_windows,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -453,13 +460,6 @@ func (x *Claim) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
-}
-
-func (x *Claim) GetOutwaitsWindows() bool {
-	if x != nil {
-		return x.OutwaitsWindows
-	}
-	return false
 }
 
 // A window has lost time, by default because an earlier window's command had not let go of its device.
@@ -684,9 +684,11 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x123\n" +
 	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\x12\x16\n" +
 	"\x06prompt\x18\x05 \x01(\bR\x06prompt\x120\n" +
-	"\x05terms\x18\xc8\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\"*\n" +
+	"\x05terms\x18\xc8\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\"L\n" +
 	"\x05Terms\x12!\n" +
-	"\fstops_within\x18\x01 \x01(\x03R\vstopsWithin\".\n" +
+	"\fstops_within\x18\x01 \x01(\x03R\vstopsWithin\x12 \n" +
+	"\fmay_not_stop\x18\x02 \x01(\bR\n" +
+	"mayNotStop\".\n" +
 	"\n" +
 	"AgentQuiet\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"i\n" +
@@ -705,10 +707,9 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\fnext_command\x18\x03 \x01(\x04R\vnextCommand\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x1d\n" +
 	"\n" +
-	"idle_since\x18\x05 \x01(\x03R\tidleSince\"T\n" +
+	"idle_since\x18\x05 \x01(\x03R\tidleSince\")\n" +
 	"\x05Claim\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
-	"\x10outwaits_windows\x18\x02 \x01(\bR\x0foutwaitsWindows\"l\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"l\n" +
 	"\x06HeldUp\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

@@ -68,7 +68,7 @@ func (x WrongSend_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WrongSend_Kind.Descriptor instead.
 func (WrongSend_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // The body of a control input: something the outside world tells the grid.
@@ -111,6 +111,7 @@ type Control struct {
 	//	*Control_AgentQuiet
 	//	*Control_AgentDrain
 	//	*Control_Handover
+	//	*Control_Confirmation
 	Kind isControl_Kind `protobuf_oneof:"kind"`
 	// Set by an agent that keeps the rule of leases, in each of its inputs. Since semantics 3.
 	Leased bool `protobuf:"varint,50,opt,name=leased,proto3" json:"leased,omitempty"`
@@ -467,6 +468,15 @@ func (x *Control) GetHandover() *Handover {
 	return nil
 }
 
+func (x *Control) GetConfirmation() *Confirmation {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Confirmation); ok {
+			return x.Confirmation
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetLeased() bool {
 	if x != nil {
 		return x.Leased
@@ -646,6 +656,11 @@ type Control_Handover struct {
 	Handover *Handover `protobuf:"bytes,202,opt,name=handover,proto3,oneof"`
 }
 
+type Control_Confirmation struct {
+	// Since semantics 6.
+	Confirmation *Confirmation `protobuf:"bytes,300,opt,name=confirmation,proto3,oneof"`
+}
+
 func (*Control_Submit) isControl_Kind() {}
 
 func (*Control_Cancel) isControl_Kind() {}
@@ -713,6 +728,8 @@ func (*Control_AgentQuiet) isControl_Kind() {}
 func (*Control_AgentDrain) isControl_Kind() {}
 
 func (*Control_Handover) isControl_Kind() {}
+
+func (*Control_Confirmation) isControl_Kind() {}
 
 // The cores cannot keep up with these cells, which should spend their fuel more slowly. Workers say so to the cells' leader,
 // which journals the pace that two copies can keep. Before semantics 4, each worker journaled its own.
@@ -802,7 +819,9 @@ type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lanes []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	// 64 random bits, which decide how many job ids are skipped. Since semantics 4.
-	Draw          uint64 `protobuf:"fixed64,2,opt,name=draw,proto3" json:"draw,omitempty"`
+	Draw uint64 `protobuf:"fixed64,2,opt,name=draw,proto3" json:"draw,omitempty"`
+	// Every data lane is whole up to the last seal, so no window that had ended by then can have lost anything. Since semantics 6.
+	Aligned       bool `protobuf:"varint,300,opt,name=aligned,proto3" json:"aligned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +870,66 @@ func (x *Loss) GetDraw() uint64 {
 	return 0
 }
 
+func (x *Loss) GetAligned() bool {
+	if x != nil {
+		return x.Aligned
+	}
+	return false
+}
+
+// The word of an owner whose job a loss has set back.
+type Confirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	AllowRepeats  bool                   `protobuf:"varint,2,opt,name=allow_repeats,json=allowRepeats,proto3" json:"allow_repeats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Confirmation) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Confirmation) GetAllowRepeats() bool {
+	if x != nil {
+		return x.AllowRepeats
+	}
+	return false
+}
+
 // Some data lanes are heavier than others, so new jobs should pass them over. It replaces the last.
 type Steer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +941,7 @@ type Steer struct {
 
 func (x *Steer) Reset() {
 	*x = Steer{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +953,7 @@ func (x *Steer) String() string {
 func (*Steer) ProtoMessage() {}
 
 func (x *Steer) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +966,7 @@ func (x *Steer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steer.ProtoReflect.Descriptor instead.
 func (*Steer) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Steer) GetPasses() []uint32 {
@@ -911,7 +990,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1002,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1015,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shed) GetJob() uint64 {
@@ -971,7 +1050,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1062,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1075,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Program) GetFilename() string {
@@ -1048,7 +1127,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1139,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1152,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Submit) GetOwner() string {
@@ -1169,7 +1248,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1260,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1273,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Loan) GetOutcomes() []*Loan_Outcome {
@@ -1244,7 +1323,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1335,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1348,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Amendment) GetJob() uint64 {
@@ -1342,7 +1421,7 @@ type Cover struct {
 
 func (x *Cover) Reset() {
 	*x = Cover{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1433,7 @@ func (x *Cover) String() string {
 func (*Cover) ProtoMessage() {}
 
 func (x *Cover) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1446,7 @@ func (x *Cover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cover.ProtoReflect.Descriptor instead.
 func (*Cover) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cover) GetChange() *reprisev1.AmendJobRequest {
@@ -1401,7 +1480,7 @@ type Covers struct {
 
 func (x *Covers) Reset() {
 	*x = Covers{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1492,7 @@ func (x *Covers) String() string {
 func (*Covers) ProtoMessage() {}
 
 func (x *Covers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[10]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1505,7 @@ func (x *Covers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Covers.ProtoReflect.Descriptor instead.
 func (*Covers) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Covers) GetCovers() []*Cover {
@@ -1450,7 +1529,7 @@ type HorizonMove struct {
 
 func (x *HorizonMove) Reset() {
 	*x = HorizonMove{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1541,7 @@ func (x *HorizonMove) String() string {
 func (*HorizonMove) ProtoMessage() {}
 
 func (x *HorizonMove) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[11]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1554,7 @@ func (x *HorizonMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HorizonMove.ProtoReflect.Descriptor instead.
 func (*HorizonMove) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HorizonMove) GetEpoch() uint64 {
@@ -1516,7 +1595,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1607,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[12]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1620,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Retention) GetPeriod() int64 {
@@ -1565,7 +1644,7 @@ type GridHorizon struct {
 
 func (x *GridHorizon) Reset() {
 	*x = GridHorizon{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1656,7 @@ func (x *GridHorizon) String() string {
 func (*GridHorizon) ProtoMessage() {}
 
 func (x *GridHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[13]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1669,7 @@ func (x *GridHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridHorizon.ProtoReflect.Descriptor instead.
 func (*GridHorizon) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GridHorizon) GetAt() *HorizonMove {
@@ -1632,7 +1711,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1723,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[14]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1736,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Share) GetJob() uint64 {
@@ -1691,7 +1770,7 @@ type AgentStart struct {
 
 func (x *AgentStart) Reset() {
 	*x = AgentStart{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1782,7 @@ func (x *AgentStart) String() string {
 func (*AgentStart) ProtoMessage() {}
 
 func (x *AgentStart) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[15]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1795,7 @@ func (x *AgentStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStart.ProtoReflect.Descriptor instead.
 func (*AgentStart) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AgentStart) GetProvider() string {
@@ -1765,7 +1844,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1856,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[16]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1869,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Started) GetIncarnation() uint64 {
@@ -1817,7 +1896,7 @@ type RemovedAgents struct {
 
 func (x *RemovedAgents) Reset() {
 	*x = RemovedAgents{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1908,7 @@ func (x *RemovedAgents) String() string {
 func (*RemovedAgents) ProtoMessage() {}
 
 func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[17]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1921,7 @@ func (x *RemovedAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedAgents.ProtoReflect.Descriptor instead.
 func (*RemovedAgents) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemovedAgents) GetNodes() []uint32 {
@@ -1869,7 +1948,7 @@ type DevicesDown struct {
 
 func (x *DevicesDown) Reset() {
 	*x = DevicesDown{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1960,7 @@ func (x *DevicesDown) String() string {
 func (*DevicesDown) ProtoMessage() {}
 
 func (x *DevicesDown) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[18]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1973,7 @@ func (x *DevicesDown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesDown.ProtoReflect.Descriptor instead.
 func (*DevicesDown) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DevicesDown) GetDevices() []string {
@@ -1948,7 +2027,7 @@ type DevicesUp struct {
 
 func (x *DevicesUp) Reset() {
 	*x = DevicesUp{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2039,7 @@ func (x *DevicesUp) String() string {
 func (*DevicesUp) ProtoMessage() {}
 
 func (x *DevicesUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[19]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2052,7 @@ func (x *DevicesUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DevicesUp.ProtoReflect.Descriptor instead.
 func (*DevicesUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DevicesUp) GetDevices() []string {
@@ -2005,7 +2084,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2096,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[20]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2109,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Divergence) GetLane() uint32 {
@@ -2105,7 +2184,7 @@ type WrongSend struct {
 
 func (x *WrongSend) Reset() {
 	*x = WrongSend{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2196,7 @@ func (x *WrongSend) String() string {
 func (*WrongSend) ProtoMessage() {}
 
 func (x *WrongSend) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[21]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2209,7 @@ func (x *WrongSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongSend.ProtoReflect.Descriptor instead.
 func (*WrongSend) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WrongSend) GetKind() WrongSend_Kind {
@@ -2192,7 +2271,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2283,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[22]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2296,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Token) GetId() string {
@@ -2311,7 +2390,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2402,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[23]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2415,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Login) GetRevision() uint64 {
@@ -2397,7 +2476,7 @@ type LoginStep struct {
 
 func (x *LoginStep) Reset() {
 	*x = LoginStep{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2488,7 @@ func (x *LoginStep) String() string {
 func (*LoginStep) ProtoMessage() {}
 
 func (x *LoginStep) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[24]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2501,7 @@ func (x *LoginStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginStep.ProtoReflect.Descriptor instead.
 func (*LoginStep) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoginStep) GetToken() *Token {
@@ -2472,7 +2551,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2563,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[25]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2576,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Person) GetUser() string {
@@ -2555,7 +2634,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2646,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[26]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2659,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Quota) GetProject() string {
@@ -2625,7 +2704,7 @@ type Allotment struct {
 
 func (x *Allotment) Reset() {
 	*x = Allotment{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2716,7 @@ func (x *Allotment) String() string {
 func (*Allotment) ProtoMessage() {}
 
 func (x *Allotment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[27]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2729,7 @@ func (x *Allotment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allotment.ProtoReflect.Descriptor instead.
 func (*Allotment) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Allotment) GetName() string {
@@ -2686,7 +2765,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2777,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[28]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2790,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Maintenance) GetRequestId() string {
@@ -2753,7 +2832,7 @@ type Overload_Ceiling struct {
 
 func (x *Overload_Ceiling) Reset() {
 	*x = Overload_Ceiling{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2844,7 @@ func (x *Overload_Ceiling) String() string {
 func (*Overload_Ceiling) ProtoMessage() {}
 
 func (x *Overload_Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[29]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2905,7 @@ type Loan_Outcome struct {
 
 func (x *Loan_Outcome) Reset() {
 	*x = Loan_Outcome{}
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2917,7 @@ func (x *Loan_Outcome) String() string {
 func (*Loan_Outcome) ProtoMessage() {}
 
 func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_control_proto_msgTypes[30]
+	mi := &file_reprise_journal_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2930,7 @@ func (x *Loan_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan_Outcome.ProtoReflect.Descriptor instead.
 func (*Loan_Outcome) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{7, 0}
+	return file_reprise_journal_v1_control_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Loan_Outcome) GetPart() uint32 {
@@ -2949,7 +3028,7 @@ var File_reprise_journal_v1_control_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
-	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x15reprise/v1/runs.proto\x1a\x16reprise/v1/types.proto\"\x82\x0f\n" +
+	" reprise/journal/v1/control.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/hosting.proto\x1a\x1dreprise/journal/v1/plan.proto\x1a\x15reprise/v1/runs.proto\x1a\x16reprise/v1/types.proto\"\xcb\x0f\n" +
 	"\aControl\x124\n" +
 	"\x06submit\x18\x01 \x01(\v2\x1a.reprise.journal.v1.SubmitH\x00R\x06submit\x12\x18\n" +
 	"\x06cancel\x18\x02 \x01(\x04H\x00R\x06cancel\x12\x18\n" +
@@ -2993,7 +3072,8 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"agentQuiet\x12B\n" +
 	"\vagent_drain\x18\xc9\x01 \x01(\v2\x1e.reprise.journal.v1.AgentDrainH\x00R\n" +
 	"agentDrain\x12;\n" +
-	"\bhandover\x18\xca\x01 \x01(\v2\x1c.reprise.journal.v1.HandoverH\x00R\bhandover\x12\x16\n" +
+	"\bhandover\x18\xca\x01 \x01(\v2\x1c.reprise.journal.v1.HandoverH\x00R\bhandover\x12G\n" +
+	"\fconfirmation\x18\xac\x02 \x01(\v2 .reprise.journal.v1.ConfirmationH\x00R\fconfirmation\x12\x16\n" +
 	"\x06leased\x182 \x01(\bR\x06leased\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
@@ -3012,10 +3092,14 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x02 \x01(\rR\n" +
-	"millicores\"0\n" +
+	"millicores\"K\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x12\n" +
-	"\x04draw\x18\x02 \x01(\x06R\x04draw\"\x1f\n" +
+	"\x04draw\x18\x02 \x01(\x06R\x04draw\x12\x19\n" +
+	"\aaligned\x18\xac\x02 \x01(\bR\aaligned\"E\n" +
+	"\fConfirmation\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12#\n" +
+	"\rallow_repeats\x18\x02 \x01(\bR\fallowRepeats\"\x1f\n" +
 	"\x05Steer\x12\x16\n" +
 	"\x06passes\x18\x01 \x03(\rR\x06passes\"D\n" +
 	"\x04Shed\x12\x10\n" +
@@ -3201,111 +3285,113 @@ func file_reprise_journal_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_journal_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_reprise_journal_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_reprise_journal_v1_control_proto_goTypes = []any{
 	(WrongSend_Kind)(0),               // 0: reprise.journal.v1.WrongSend.Kind
 	(*Control)(nil),                   // 1: reprise.journal.v1.Control
 	(*Overload)(nil),                  // 2: reprise.journal.v1.Overload
 	(*Loss)(nil),                      // 3: reprise.journal.v1.Loss
-	(*Steer)(nil),                     // 4: reprise.journal.v1.Steer
-	(*Shed)(nil),                      // 5: reprise.journal.v1.Shed
-	(*Program)(nil),                   // 6: reprise.journal.v1.Program
-	(*Submit)(nil),                    // 7: reprise.journal.v1.Submit
-	(*Loan)(nil),                      // 8: reprise.journal.v1.Loan
-	(*Amendment)(nil),                 // 9: reprise.journal.v1.Amendment
-	(*Cover)(nil),                     // 10: reprise.journal.v1.Cover
-	(*Covers)(nil),                    // 11: reprise.journal.v1.Covers
-	(*HorizonMove)(nil),               // 12: reprise.journal.v1.HorizonMove
-	(*Retention)(nil),                 // 13: reprise.journal.v1.Retention
-	(*GridHorizon)(nil),               // 14: reprise.journal.v1.GridHorizon
-	(*Share)(nil),                     // 15: reprise.journal.v1.Share
-	(*AgentStart)(nil),                // 16: reprise.journal.v1.AgentStart
-	(*Started)(nil),                   // 17: reprise.journal.v1.Started
-	(*RemovedAgents)(nil),             // 18: reprise.journal.v1.RemovedAgents
-	(*DevicesDown)(nil),               // 19: reprise.journal.v1.DevicesDown
-	(*DevicesUp)(nil),                 // 20: reprise.journal.v1.DevicesUp
-	(*Divergence)(nil),                // 21: reprise.journal.v1.Divergence
-	(*WrongSend)(nil),                 // 22: reprise.journal.v1.WrongSend
-	(*Token)(nil),                     // 23: reprise.journal.v1.Token
-	(*Login)(nil),                     // 24: reprise.journal.v1.Login
-	(*LoginStep)(nil),                 // 25: reprise.journal.v1.LoginStep
-	(*Person)(nil),                    // 26: reprise.journal.v1.Person
-	(*Quota)(nil),                     // 27: reprise.journal.v1.Quota
-	(*Allotment)(nil),                 // 28: reprise.journal.v1.Allotment
-	(*Maintenance)(nil),               // 29: reprise.journal.v1.Maintenance
-	(*Overload_Ceiling)(nil),          // 30: reprise.journal.v1.Overload.Ceiling
-	(*Loan_Outcome)(nil),              // 31: reprise.journal.v1.Loan.Outcome
-	nil,                               // 32: reprise.journal.v1.Amendment.TagsEntry
-	(*Heard)(nil),                     // 33: reprise.journal.v1.Heard
-	(*RunnerReport)(nil),              // 34: reprise.journal.v1.RunnerReport
-	(*AgentQuiet)(nil),                // 35: reprise.journal.v1.AgentQuiet
-	(*AgentDrain)(nil),                // 36: reprise.journal.v1.AgentDrain
-	(*Handover)(nil),                  // 37: reprise.journal.v1.Handover
-	(*reprisev1.Author)(nil),          // 38: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil),         // 39: reprise.v1.JobSpec
-	(*Plan)(nil),                      // 40: reprise.journal.v1.Plan
-	(*reprisev1.AmendJobRequest)(nil), // 41: reprise.v1.AmendJobRequest
-	(*reprisev1.Device)(nil),          // 42: reprise.v1.Device
-	(*Terms)(nil),                     // 43: reprise.journal.v1.Terms
-	(*Claim)(nil),                     // 44: reprise.journal.v1.Claim
-	(reprisev1.Reason)(0),             // 45: reprise.v1.Reason
-	(reprisev1.Domain)(0),             // 46: reprise.v1.Domain
+	(*Confirmation)(nil),              // 4: reprise.journal.v1.Confirmation
+	(*Steer)(nil),                     // 5: reprise.journal.v1.Steer
+	(*Shed)(nil),                      // 6: reprise.journal.v1.Shed
+	(*Program)(nil),                   // 7: reprise.journal.v1.Program
+	(*Submit)(nil),                    // 8: reprise.journal.v1.Submit
+	(*Loan)(nil),                      // 9: reprise.journal.v1.Loan
+	(*Amendment)(nil),                 // 10: reprise.journal.v1.Amendment
+	(*Cover)(nil),                     // 11: reprise.journal.v1.Cover
+	(*Covers)(nil),                    // 12: reprise.journal.v1.Covers
+	(*HorizonMove)(nil),               // 13: reprise.journal.v1.HorizonMove
+	(*Retention)(nil),                 // 14: reprise.journal.v1.Retention
+	(*GridHorizon)(nil),               // 15: reprise.journal.v1.GridHorizon
+	(*Share)(nil),                     // 16: reprise.journal.v1.Share
+	(*AgentStart)(nil),                // 17: reprise.journal.v1.AgentStart
+	(*Started)(nil),                   // 18: reprise.journal.v1.Started
+	(*RemovedAgents)(nil),             // 19: reprise.journal.v1.RemovedAgents
+	(*DevicesDown)(nil),               // 20: reprise.journal.v1.DevicesDown
+	(*DevicesUp)(nil),                 // 21: reprise.journal.v1.DevicesUp
+	(*Divergence)(nil),                // 22: reprise.journal.v1.Divergence
+	(*WrongSend)(nil),                 // 23: reprise.journal.v1.WrongSend
+	(*Token)(nil),                     // 24: reprise.journal.v1.Token
+	(*Login)(nil),                     // 25: reprise.journal.v1.Login
+	(*LoginStep)(nil),                 // 26: reprise.journal.v1.LoginStep
+	(*Person)(nil),                    // 27: reprise.journal.v1.Person
+	(*Quota)(nil),                     // 28: reprise.journal.v1.Quota
+	(*Allotment)(nil),                 // 29: reprise.journal.v1.Allotment
+	(*Maintenance)(nil),               // 30: reprise.journal.v1.Maintenance
+	(*Overload_Ceiling)(nil),          // 31: reprise.journal.v1.Overload.Ceiling
+	(*Loan_Outcome)(nil),              // 32: reprise.journal.v1.Loan.Outcome
+	nil,                               // 33: reprise.journal.v1.Amendment.TagsEntry
+	(*Heard)(nil),                     // 34: reprise.journal.v1.Heard
+	(*RunnerReport)(nil),              // 35: reprise.journal.v1.RunnerReport
+	(*AgentQuiet)(nil),                // 36: reprise.journal.v1.AgentQuiet
+	(*AgentDrain)(nil),                // 37: reprise.journal.v1.AgentDrain
+	(*Handover)(nil),                  // 38: reprise.journal.v1.Handover
+	(*reprisev1.Author)(nil),          // 39: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil),         // 40: reprise.v1.JobSpec
+	(*Plan)(nil),                      // 41: reprise.journal.v1.Plan
+	(*reprisev1.AmendJobRequest)(nil), // 42: reprise.v1.AmendJobRequest
+	(*reprisev1.Device)(nil),          // 43: reprise.v1.Device
+	(*Terms)(nil),                     // 44: reprise.journal.v1.Terms
+	(*Claim)(nil),                     // 45: reprise.journal.v1.Claim
+	(reprisev1.Reason)(0),             // 46: reprise.v1.Reason
+	(reprisev1.Domain)(0),             // 47: reprise.v1.Domain
 }
 var file_reprise_journal_v1_control_proto_depIdxs = []int32{
-	7,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
-	15, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
-	16, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
-	19, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
-	20, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
-	21, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
-	23, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
-	27, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
-	29, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
-	5,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
-	18, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
-	33, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
+	8,  // 0: reprise.journal.v1.Control.submit:type_name -> reprise.journal.v1.Submit
+	16, // 1: reprise.journal.v1.Control.share:type_name -> reprise.journal.v1.Share
+	17, // 2: reprise.journal.v1.Control.agent_start:type_name -> reprise.journal.v1.AgentStart
+	20, // 3: reprise.journal.v1.Control.devices_down:type_name -> reprise.journal.v1.DevicesDown
+	21, // 4: reprise.journal.v1.Control.devices_up:type_name -> reprise.journal.v1.DevicesUp
+	22, // 5: reprise.journal.v1.Control.divergence:type_name -> reprise.journal.v1.Divergence
+	24, // 6: reprise.journal.v1.Control.grant_token:type_name -> reprise.journal.v1.Token
+	28, // 7: reprise.journal.v1.Control.quota:type_name -> reprise.journal.v1.Quota
+	30, // 8: reprise.journal.v1.Control.maintenance:type_name -> reprise.journal.v1.Maintenance
+	6,  // 9: reprise.journal.v1.Control.shed:type_name -> reprise.journal.v1.Shed
+	19, // 10: reprise.journal.v1.Control.removed_agents:type_name -> reprise.journal.v1.RemovedAgents
+	34, // 11: reprise.journal.v1.Control.heard:type_name -> reprise.journal.v1.Heard
 	2,  // 12: reprise.journal.v1.Control.overload:type_name -> reprise.journal.v1.Overload
-	4,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
+	5,  // 13: reprise.journal.v1.Control.steer:type_name -> reprise.journal.v1.Steer
 	3,  // 14: reprise.journal.v1.Control.loss:type_name -> reprise.journal.v1.Loss
-	28, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
-	34, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
-	9,  // 17: reprise.journal.v1.Control.amendment:type_name -> reprise.journal.v1.Amendment
-	12, // 18: reprise.journal.v1.Control.horizon:type_name -> reprise.journal.v1.HorizonMove
-	13, // 19: reprise.journal.v1.Control.retention:type_name -> reprise.journal.v1.Retention
-	25, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
-	35, // 21: reprise.journal.v1.Control.agent_quiet:type_name -> reprise.journal.v1.AgentQuiet
-	36, // 22: reprise.journal.v1.Control.agent_drain:type_name -> reprise.journal.v1.AgentDrain
-	37, // 23: reprise.journal.v1.Control.handover:type_name -> reprise.journal.v1.Handover
-	38, // 24: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
-	30, // 25: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
-	39, // 26: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
-	6,  // 27: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
-	8,  // 28: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
-	38, // 29: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
-	40, // 30: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
-	31, // 31: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
-	32, // 32: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
-	10, // 33: reprise.journal.v1.Amendment.cover:type_name -> reprise.journal.v1.Cover
-	41, // 34: reprise.journal.v1.Cover.change:type_name -> reprise.v1.AmendJobRequest
-	10, // 35: reprise.journal.v1.Covers.covers:type_name -> reprise.journal.v1.Cover
-	12, // 36: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
-	42, // 37: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
-	17, // 38: reprise.journal.v1.AgentStart.predecessor:type_name -> reprise.journal.v1.Started
-	43, // 39: reprise.journal.v1.AgentStart.terms:type_name -> reprise.journal.v1.Terms
-	44, // 40: reprise.journal.v1.AgentStart.claim:type_name -> reprise.journal.v1.Claim
-	45, // 41: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	22, // 42: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 43: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	24, // 44: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
-	23, // 45: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
-	26, // 46: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
-	46, // 47: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	45, // 48: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	29, // 15: reprise.journal.v1.Control.allotment:type_name -> reprise.journal.v1.Allotment
+	35, // 16: reprise.journal.v1.Control.runner:type_name -> reprise.journal.v1.RunnerReport
+	10, // 17: reprise.journal.v1.Control.amendment:type_name -> reprise.journal.v1.Amendment
+	13, // 18: reprise.journal.v1.Control.horizon:type_name -> reprise.journal.v1.HorizonMove
+	14, // 19: reprise.journal.v1.Control.retention:type_name -> reprise.journal.v1.Retention
+	26, // 20: reprise.journal.v1.Control.login:type_name -> reprise.journal.v1.LoginStep
+	36, // 21: reprise.journal.v1.Control.agent_quiet:type_name -> reprise.journal.v1.AgentQuiet
+	37, // 22: reprise.journal.v1.Control.agent_drain:type_name -> reprise.journal.v1.AgentDrain
+	38, // 23: reprise.journal.v1.Control.handover:type_name -> reprise.journal.v1.Handover
+	4,  // 24: reprise.journal.v1.Control.confirmation:type_name -> reprise.journal.v1.Confirmation
+	39, // 25: reprise.journal.v1.Control.author:type_name -> reprise.v1.Author
+	31, // 26: reprise.journal.v1.Overload.ceilings:type_name -> reprise.journal.v1.Overload.Ceiling
+	40, // 27: reprise.journal.v1.Submit.spec:type_name -> reprise.v1.JobSpec
+	7,  // 28: reprise.journal.v1.Submit.program:type_name -> reprise.journal.v1.Program
+	9,  // 29: reprise.journal.v1.Submit.loan:type_name -> reprise.journal.v1.Loan
+	39, // 30: reprise.journal.v1.Submit.author:type_name -> reprise.v1.Author
+	41, // 31: reprise.journal.v1.Submit.plan:type_name -> reprise.journal.v1.Plan
+	32, // 32: reprise.journal.v1.Loan.outcomes:type_name -> reprise.journal.v1.Loan.Outcome
+	33, // 33: reprise.journal.v1.Amendment.tags:type_name -> reprise.journal.v1.Amendment.TagsEntry
+	11, // 34: reprise.journal.v1.Amendment.cover:type_name -> reprise.journal.v1.Cover
+	42, // 35: reprise.journal.v1.Cover.change:type_name -> reprise.v1.AmendJobRequest
+	11, // 36: reprise.journal.v1.Covers.covers:type_name -> reprise.journal.v1.Cover
+	13, // 37: reprise.journal.v1.GridHorizon.at:type_name -> reprise.journal.v1.HorizonMove
+	43, // 38: reprise.journal.v1.AgentStart.devices:type_name -> reprise.v1.Device
+	18, // 39: reprise.journal.v1.AgentStart.predecessor:type_name -> reprise.journal.v1.Started
+	44, // 40: reprise.journal.v1.AgentStart.terms:type_name -> reprise.journal.v1.Terms
+	45, // 41: reprise.journal.v1.AgentStart.claim:type_name -> reprise.journal.v1.Claim
+	46, // 42: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
+	23, // 43: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 44: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	25, // 45: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	24, // 46: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	27, // 47: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	47, // 48: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	46, // 49: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }
@@ -3351,6 +3437,7 @@ func file_reprise_journal_v1_control_proto_init() {
 		(*Control_AgentQuiet)(nil),
 		(*Control_AgentDrain)(nil),
 		(*Control_Handover)(nil),
+		(*Control_Confirmation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3358,7 +3445,7 @@ func file_reprise_journal_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_control_proto_rawDesc), len(file_reprise_journal_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,6 +94,7 @@ type Request struct {
 	//	*Request_Used
 	//	*Request_Abort
 	//	*Request_Waits
+	//	*Request_Slept
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -343,6 +344,15 @@ func (x *Request) GetWaits() *Waits {
 	return nil
 }
 
+func (x *Request) GetSlept() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Slept); ok {
+			return x.Slept
+		}
+	}
+	return 0
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -458,6 +468,11 @@ type Request_Waits struct {
 	Waits *Waits `protobuf:"bytes,46,opt,name=waits,proto3,oneof"`
 }
 
+type Request_Slept struct {
+	// Answers a lost: no process can have run before this time, whatever messages were lost. Since semantics 6.
+	Slept int64 `protobuf:"varint,300,opt,name=slept,proto3,oneof"`
+}
+
 func (*Request_Book) isRequest_Kind() {}
 
 func (*Request_Claim) isRequest_Kind() {}
@@ -503,6 +518,8 @@ func (*Request_Used) isRequest_Kind() {}
 func (*Request_Abort) isRequest_Kind() {}
 
 func (*Request_Waits) isRequest_Kind() {}
+
+func (*Request_Slept) isRequest_Kind() {}
 
 // These windows wait for their devices, and so count as no use. Those that a quota has paid for are kept instead.
 type Waits struct {
@@ -1704,6 +1721,8 @@ type Decision struct {
 	//	*Decision_Postponed
 	//	*Decision_Started
 	//	*Decision_Go
+	//	*Decision_Setback
+	//	*Decision_Lost
 	Kind isDecision_Kind `protobuf_oneof:"kind"`
 	// Who asked for a stop or a finish, if a client did. Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
@@ -1955,6 +1974,24 @@ func (x *Decision) GetGo() bool {
 	return false
 }
 
+func (x *Decision) GetSetback() reprisev1.Setback {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Setback); ok {
+			return x.Setback
+		}
+	}
+	return reprisev1.Setback(0)
+}
+
+func (x *Decision) GetLost() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Lost); ok {
+			return x.Lost
+		}
+	}
+	return 0
+}
+
 func (x *Decision) GetAuthor() *reprisev1.Author {
 	if x != nil {
 		return x.Author
@@ -2073,6 +2110,16 @@ type Decision_Go struct {
 	Go bool `protobuf:"varint,48,opt,name=go,proto3,oneof"`
 }
 
+type Decision_Setback struct {
+	// The job is suspended or restricted from now on, or is so no more. Since semantics 6, like the next.
+	Setback reprisev1.Setback `protobuf:"varint,300,opt,name=setback,proto3,enum=reprise.v1.Setback,oneof"`
+}
+
+type Decision_Lost struct {
+	// History has been lost that may reach to this time. The cell may answer with slept.
+	Lost int64 `protobuf:"varint,301,opt,name=lost,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -2118,6 +2165,10 @@ func (*Decision_Postponed) isDecision_Kind() {}
 func (*Decision_Started) isDecision_Kind() {}
 
 func (*Decision_Go) isDecision_Kind() {}
+
+func (*Decision_Setback) isDecision_Kind() {}
+
+func (*Decision_Lost) isDecision_Kind() {}
 
 // The windows on a provider's devices have passed to another agent.
 type Succession struct {
@@ -3268,7 +3319,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\n" +
 	"!reprise/journal/v1/decision.proto\x12\x12reprise.journal.v1\x1a\x1ereprise/journal/v1/agent.proto\x1a reprise/journal/v1/control.proto\x1a\x16reprise/v1/types.proto\"C\n" +
 	"\bRequests\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xd9\b\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.reprise.journal.v1.RequestR\brequests\"\xf2\b\n" +
 	"\aRequest\x12.\n" +
 	"\x04book\x18\x01 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x04book\x120\n" +
 	"\x05claim\x18\x02 \x01(\v2\x18.reprise.journal.v1.BookH\x00R\x05claim\x12>\n" +
@@ -3296,7 +3347,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06reopen\x18+ \x01(\tH\x00R\x06reopen\x12.\n" +
 	"\x04used\x18, \x01(\v2\x18.reprise.journal.v1.UsedH\x00R\x04used\x121\n" +
 	"\x05abort\x18- \x01(\v2\x19.reprise.journal.v1.AbortH\x00R\x05abort\x121\n" +
-	"\x05waits\x18. \x01(\v2\x19.reprise.journal.v1.WaitsH\x00R\x05waitsB\x06\n" +
+	"\x05waits\x18. \x01(\v2\x19.reprise.journal.v1.WaitsH\x00R\x05waits\x12\x17\n" +
+	"\x05slept\x18\xac\x02 \x01(\x03H\x00R\x05sleptB\x06\n" +
 	"\x04kind\"-\n" +
 	"\x05Waits\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x12\n" +
@@ -3379,7 +3431,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
 	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xce\a\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x97\b\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -3406,7 +3458,9 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x04back\x18( \x01(\tH\x00R\x04back\x12\x1e\n" +
 	"\tpostponed\x18) \x01(\x04H\x00R\tpostponed\x127\n" +
 	"\astarted\x18/ \x01(\v2\x1b.reprise.journal.v1.StartedH\x00R\astarted\x12\x10\n" +
-	"\x02go\x180 \x01(\bH\x00R\x02go\x12*\n" +
+	"\x02go\x180 \x01(\bH\x00R\x02go\x120\n" +
+	"\asetback\x18\xac\x02 \x01(\x0e2\x13.reprise.v1.SetbackH\x00R\asetback\x12\x15\n" +
+	"\x04lost\x18\xad\x02 \x01(\x03H\x00R\x04lost\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
@@ -3562,13 +3616,14 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(reprisev1.JobState)(0),   // 37: reprise.v1.JobState
 	(*reprisev1.Payload)(nil), // 38: reprise.v1.Payload
 	(*Started)(nil),           // 39: reprise.journal.v1.Started
-	(*reprisev1.Author)(nil),  // 40: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 41: reprise.v1.JobSpec
-	(*Program)(nil),           // 42: reprise.journal.v1.Program
-	(*Loan)(nil),              // 43: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 44: reprise.v1.Action
-	(*HandedWindow)(nil),      // 45: reprise.journal.v1.HandedWindow
-	(*AgentDrain)(nil),        // 46: reprise.journal.v1.AgentDrain
+	(reprisev1.Setback)(0),    // 40: reprise.v1.Setback
+	(*reprisev1.Author)(nil),  // 41: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 42: reprise.v1.JobSpec
+	(*Program)(nil),           // 43: reprise.journal.v1.Program
+	(*Loan)(nil),              // 44: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 45: reprise.v1.Action
+	(*HandedWindow)(nil),      // 46: reprise.journal.v1.HandedWindow
+	(*AgentDrain)(nil),        // 47: reprise.journal.v1.AgentDrain
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -3610,29 +3665,30 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	21, // 36: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
 	22, // 37: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
 	39, // 38: reprise.journal.v1.Decision.started:type_name -> reprise.journal.v1.Started
-	40, // 39: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	41, // 40: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	42, // 41: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	25, // 42: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	24, // 43: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	43, // 44: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	40, // 45: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	34, // 46: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	36, // 47: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	36, // 48: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	44, // 49: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	6,  // 50: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	3,  // 51: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
-	39, // 52: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
-	45, // 53: reprise.journal.v1.Window.handed:type_name -> reprise.journal.v1.HandedWindow
-	32, // 54: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	32, // 55: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	46, // 56: reprise.journal.v1.Schedule.drain:type_name -> reprise.journal.v1.AgentDrain
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	40, // 39: reprise.journal.v1.Decision.setback:type_name -> reprise.v1.Setback
+	41, // 40: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	42, // 41: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	43, // 42: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	25, // 43: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	24, // 44: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	44, // 45: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	41, // 46: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	34, // 47: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	36, // 48: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	36, // 49: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	45, // 50: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	6,  // 51: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	3,  // 52: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
+	39, // 53: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
+	46, // 54: reprise.journal.v1.Window.handed:type_name -> reprise.journal.v1.HandedWindow
+	32, // 55: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	32, // 56: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	47, // 57: reprise.journal.v1.Schedule.drain:type_name -> reprise.journal.v1.AgentDrain
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3666,6 +3722,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Request_Used)(nil),
 		(*Request_Abort)(nil),
 		(*Request_Waits)(nil),
+		(*Request_Slept)(nil),
 	}
 	file_reprise_journal_v1_decision_proto_msgTypes[20].OneofWrappers = []any{
 		(*Decision_Start)(nil),
@@ -3691,6 +3748,8 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Postponed)(nil),
 		(*Decision_Started)(nil),
 		(*Decision_Go)(nil),
+		(*Decision_Setback)(nil),
+		(*Decision_Lost)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1794,8 +1794,13 @@ type GridJob struct {
 	Refusal      reprisev1.Reason   `protobuf:"varint,12,opt,name=refusal,proto3,enum=reprise.v1.Reason" json:"refusal,omitempty"`
 	Weight       int64              `protobuf:"varint,13,opt,name=weight,proto3" json:"weight,omitempty"`
 	// The project that it asked for, and then each other that has been its payer. Empty while there is no other. Since semantics 3.
-	Payers        []string `protobuf:"bytes,14,rep,name=payers,proto3" json:"payers,omitempty"`
-	Loss          uint64   `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	Payers []string `protobuf:"bytes,14,rep,name=payers,proto3" json:"payers,omitempty"`
+	Loss   uint64   `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
+	// A window of its has passed, of which an agent may yet report lost time. Since semantics 6.
+	HadWindow bool `protobuf:"varint,300,opt,name=had_window,json=hadWindow,proto3" json:"had_window,omitempty"`
+	// So many of its parts have yet to say that they slept until that time. Since semantics 6.
+	Sleepers      uint32 `protobuf:"varint,301,opt,name=sleepers,proto3" json:"sleepers,omitempty"`
+	SleptUntil    int64  `protobuf:"varint,302,opt,name=slept_until,json=sleptUntil,proto3" json:"slept_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1931,6 +1936,27 @@ func (x *GridJob) GetPayers() []string {
 func (x *GridJob) GetLoss() uint64 {
 	if x != nil {
 		return x.Loss
+	}
+	return 0
+}
+
+func (x *GridJob) GetHadWindow() bool {
+	if x != nil {
+		return x.HadWindow
+	}
+	return false
+}
+
+func (x *GridJob) GetSleepers() uint32 {
+	if x != nil {
+		return x.Sleepers
+	}
+	return 0
+}
+
+func (x *GridJob) GetSleptUntil() int64 {
+	if x != nil {
+		return x.SleptUntil
 	}
 	return 0
 }
@@ -2727,7 +2753,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\brestored\x18\x04 \x01(\x03R\brestored\x12\x16\n" +
 	"\x06extent\x18\x05 \x01(\x03R\x06extent\x12\x12\n" +
 	"\x04over\x18\x06 \x01(\bR\x04over\x12\x17\n" +
-	"\x06gentle\x18\xc8\x01 \x01(\bR\x06gentle\"\xcc\x03\n" +
+	"\x06gentle\x18\xc8\x01 \x01(\bR\x06gentle\"\xab\x04\n" +
 	"\aGridJob\x12\x12\n" +
 	"\x04info\x18\x01 \x01(\fR\x04info\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.reprise.journal.v1.GridPartR\x05parts\x12\x14\n" +
@@ -2744,7 +2770,12 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\arefusal\x18\f \x01(\x0e2\x12.reprise.v1.ReasonR\arefusal\x12\x16\n" +
 	"\x06weight\x18\r \x01(\x03R\x06weight\x12\x16\n" +
 	"\x06payers\x18\x0e \x03(\tR\x06payers\x12\x12\n" +
-	"\x04loss\x18< \x01(\x04R\x04loss\"\xa7\x03\n" +
+	"\x04loss\x18< \x01(\x04R\x04loss\x12\x1e\n" +
+	"\n" +
+	"had_window\x18\xac\x02 \x01(\bR\thadWindow\x12\x1b\n" +
+	"\bsleepers\x18\xad\x02 \x01(\rR\bsleepers\x12 \n" +
+	"\vslept_until\x18\xae\x02 \x01(\x03R\n" +
+	"sleptUntil\"\xa7\x03\n" +
 	"\bGridPart\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12,\n" +
 	"\x04idle\x18\x02 \x01(\v2\x18.reprise.journal.v1.IdleR\x04idle\x12\x1a\n" +

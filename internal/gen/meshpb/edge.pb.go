@@ -596,7 +596,9 @@ type Listen struct {
 	// Random, and new each time that the sender starts.
 	Run uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
 	// The addresses are to be added to the earlier ones, and do not replace them.
-	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// The gateway has long had no session. It needs replies only now and then, and nobody waits for it to take them.
+	Quiet         bool `protobuf:"varint,340,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +650,13 @@ func (x *Listen) GetRun() uint64 {
 func (x *Listen) GetMore() bool {
 	if x != nil {
 		return x.More
+	}
+	return false
+}
+
+func (x *Listen) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
 	}
 	return false
 }
@@ -1643,7 +1652,9 @@ type Sealed struct {
 	// The data lanes that have fallen silent, each with the last epoch that it is known to have begun. Set in the answer to GetSealed.
 	SilentLanes map[uint32]uint64 `protobuf:"bytes,20,rep,name=silent_lanes,json=silentLanes,proto3" json:"silent_lanes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Why more lanes would help, if they would. Set in the answer to GetSealed.
-	LaneAdvice    string `protobuf:"bytes,50,opt,name=lane_advice,json=laneAdvice,proto3" json:"lane_advice,omitempty"`
+	LaneAdvice string `protobuf:"bytes,50,opt,name=lane_advice,json=laneAdvice,proto3" json:"lane_advice,omitempty"`
+	// How many data lanes the load needs, as far as the machines allow, or 0 if that is not known. Set in the answer to GetSealed.
+	NeededLanes   uint32 `protobuf:"varint,340,opt,name=needed_lanes,json=neededLanes,proto3" json:"needed_lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1732,6 +1743,13 @@ func (x *Sealed) GetLaneAdvice() string {
 		return x.LaneAdvice
 	}
 	return ""
+}
+
+func (x *Sealed) GetNeededLanes() uint32 {
+	if x != nil {
+		return x.NeededLanes
+	}
+	return 0
 }
 
 type WrongClock struct {
@@ -2126,11 +2144,12 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06Leader\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\r\n" +
-	"\vGetTopology\"R\n" +
+	"\vGetTopology\"i\n" +
 	"\x06Listen\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\x06R\taddresses\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04moreJ\x04\b\x02\x10\x03\"\xf5\x01\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x15\n" +
+	"\x05quiet\x18\xd4\x02 \x01(\bR\x05quietJ\x04\b\x02\x10\x03\"\xf5\x01\n" +
 	"\aReplies\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2199,7 +2218,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\aamended\x18\x06 \x03(\x04R\aamended\"\x0f\n" +
 	"\rGetLaneStatus\"\x10\n" +
 	"\x0eTakeCheckpoint\"\v\n" +
-	"\tGetSealed\"\xa3\x03\n" +
+	"\tGetSealed\"\xc7\x03\n" +
 	"\x06Sealed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rchained_epoch\x18\x02 \x01(\x04R\fchainedEpoch\x12\x1a\n" +
@@ -2209,7 +2228,8 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\fwrong_clocks\x18\x06 \x03(\v2\x1b.reprise.mesh.v1.WrongClockR\vwrongClocks\x12K\n" +
 	"\fsilent_lanes\x18\x14 \x03(\v2(.reprise.mesh.v1.Sealed.SilentLanesEntryR\vsilentLanes\x12\x1f\n" +
 	"\vlane_advice\x182 \x01(\tR\n" +
-	"laneAdvice\x1a>\n" +
+	"laneAdvice\x12\"\n" +
+	"\fneeded_lanes\x18\xd4\x02 \x01(\rR\vneededLanes\x1a>\n" +
 	"\x10SilentLanesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"6\n" +

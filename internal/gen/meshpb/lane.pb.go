@@ -288,7 +288,9 @@ type Subscribe struct {
 	// Stop after this many bytes in this attempt.
 	Limit uint64 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The bytes of this attempt that have come so far.
-	Received      uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
+	Received uint64 `protobuf:"varint,6,opt,name=received,proto3" json:"received,omitempty"`
+	// No further entry is to come before its commit.
+	CommittedOnly bool `protobuf:"varint,340,opt,name=committed_only,json=committedOnly,proto3" json:"committed_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *Subscribe) GetReceived() uint64 {
 		return x.Received
 	}
 	return 0
+}
+
+func (x *Subscribe) GetCommittedOnly() bool {
+	if x != nil {
+		return x.CommittedOnly
+	}
+	return false
 }
 
 // Consecutive entries of a lane. There may be none.
@@ -1257,7 +1266,9 @@ type Assignments struct {
 	// The follower that feeds the worker in the leader's place once it has caught up, or 0.
 	Feeder uint32 `protobuf:"varint,9,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// The least time between two of its accounts, in nanoseconds.
-	AccountGap    int64 `protobuf:"varint,10,opt,name=account_gap,json=accountGap,proto3" json:"account_gap,omitempty"`
+	AccountGap int64 `protobuf:"varint,10,opt,name=account_gap,json=accountGap,proto3" json:"account_gap,omitempty"`
+	// Its feeder has room to send it whole entries, however few shards it runs.
+	Whole         bool `protobuf:"varint,340,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1343,13 @@ func (x *Assignments) GetAccountGap() int64 {
 		return x.AccountGap
 	}
 	return 0
+}
+
+func (x *Assignments) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 type Assignment struct {
@@ -1413,7 +1431,9 @@ type WatchMarkers struct {
 	// Start again at after, even if later markers have been pushed.
 	Rewind bool `protobuf:"varint,3,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	// The leader has the decisions of the epoch after `after` for the cells before from_cell.
-	FromCell      uint64 `protobuf:"varint,5,opt,name=from_cell,json=fromCell,proto3" json:"from_cell,omitempty"`
+	FromCell uint64 `protobuf:"varint,5,opt,name=from_cell,json=fromCell,proto3" json:"from_cell,omitempty"`
+	// Nothing in the lane waits for a marker, so those without decisions may come several at a time.
+	Resting       bool `protobuf:"varint,340,opt,name=resting,proto3" json:"resting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1494,13 @@ func (x *WatchMarkers) GetFromCell() uint64 {
 		return x.FromCell
 	}
 	return 0
+}
+
+func (x *WatchMarkers) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
 }
 
 // Consecutive markers, each with its decisions and compressed as one Snappy block.
@@ -1565,7 +1592,9 @@ type LaneReport struct {
 	// The latest epoch that it has begun.
 	Epoch uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long new work waits for its workers, in nanoseconds.
-	WorkersLag    int64 `protobuf:"varint,174,opt,name=workers_lag,json=workersLag,proto3" json:"workers_lag,omitempty"`
+	WorkersLag int64 `protobuf:"varint,174,opt,name=workers_lag,json=workersLag,proto3" json:"workers_lag,omitempty"`
+	// How many workers run its copies.
+	Workers       uint32 `protobuf:"varint,340,opt,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1741,13 @@ func (x *LaneReport) GetWorkersLag() int64 {
 	return 0
 }
 
+func (x *LaneReport) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
 // To the control lane's replicas: from each of them every second, and from other nodes with their status.
 type ClockSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1834,14 +1870,15 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bGotChunk\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x9d\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc5\x01\n" +
 	"\tSubscribe\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1a\n" +
-	"\breceived\x18\x06 \x01(\x04R\breceived\"\x8f\x02\n" +
+	"\breceived\x18\x06 \x01(\x04R\breceived\x12&\n" +
+	"\x0ecommitted_only\x18\xd4\x02 \x01(\bR\rcommittedOnly\"\x8f\x02\n" +
 	"\x04Feed\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x14\n" +
@@ -1918,7 +1955,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05cells\x18) \x01(\rR\x05cells\"\xbf\x01\n" +
+	"\x05cells\x18) \x01(\rR\x05cells\"\xd6\x01\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1927,22 +1964,24 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x06feeder\x18\t \x01(\rR\x06feeder\x12\x1f\n" +
 	"\vaccount_gap\x18\n" +
 	" \x01(\x03R\n" +
-	"accountGap\"j\n" +
+	"accountGap\x12\x15\n" +
+	"\x05whole\x18\xd4\x02 \x01(\bR\x05whole\"j\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12\x14\n" +
 	"\x05terse\x18\x06 \x01(\bR\x05terse\x12\x18\n" +
-	"\ahurried\x18< \x01(\bR\ahurried\"m\n" +
+	"\ahurried\x18< \x01(\bR\ahurried\"\x88\x01\n" +
 	"\fWatchMarkers\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06rewind\x18\x03 \x01(\bR\x06rewind\x12\x1b\n" +
-	"\tfrom_cell\x18\x05 \x01(\x04R\bfromCell\"V\n" +
+	"\tfrom_cell\x18\x05 \x01(\x04R\bfromCell\x12\x19\n" +
+	"\aresting\x18\xd4\x02 \x01(\bR\aresting\"V\n" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\x99\x04\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xb4\x04\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -1964,7 +2003,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04crew\x18, \x01(\v2\x15.reprise.mesh.v1.CrewR\x04crew\x12\x14\n" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12 \n" +
 	"\vworkers_lag\x18\xae\x01 \x01(\x03R\n" +
-	"workersLag\"\xbd\x01\n" +
+	"workersLag\x12\x19\n" +
+	"\aworkers\x18\xd4\x02 \x01(\rR\aworkers\"\xbd\x01\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +

@@ -204,8 +204,11 @@ func (*GetHoldings) Descriptor() ([]byte, []int) {
 }
 
 type Holdings struct {
-	state         protoimpl.MessageState        `protogen:"open.v1"`
-	ByAgent       map[uint32]*reprisev1.Holding `protobuf:"bytes,1,rep,name=by_agent,json=byAgent,proto3" json:"by_agent,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state   protoimpl.MessageState        `protogen:"open.v1"`
+	ByAgent map[uint32]*reprisev1.Holding `protobuf:"bytes,1,rep,name=by_agent,json=byAgent,proto3" json:"by_agent,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// What is wrong with their devices.
+	Problems      []string `protobuf:"bytes,300,rep,name=problems,proto3" json:"problems,omitempty"`
+	Warnings      []string `protobuf:"bytes,301,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +250,20 @@ func (x *Holdings) GetByAgent() map[uint32]*reprisev1.Holding {
 	return nil
 }
 
+func (x *Holdings) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *Holdings) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 var File_reprise_mesh_v1_standby_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_standby_proto_rawDesc = "" +
@@ -263,9 +280,11 @@ const file_reprise_mesh_v1_standby_proto_rawDesc = "" +
 	"\boutdated\x18\x04 \x01(\bR\boutdated\x12\x1d\n" +
 	"\n" +
 	"silent_for\x18\x05 \x01(\x03R\tsilentFor\"\r\n" +
-	"\vGetHoldings\"\x9e\x01\n" +
+	"\vGetHoldings\"\xd8\x01\n" +
 	"\bHoldings\x12A\n" +
-	"\bby_agent\x18\x01 \x03(\v2&.reprise.mesh.v1.Holdings.ByAgentEntryR\abyAgent\x1aO\n" +
+	"\bby_agent\x18\x01 \x03(\v2&.reprise.mesh.v1.Holdings.ByAgentEntryR\abyAgent\x12\x1b\n" +
+	"\bproblems\x18\xac\x02 \x03(\tR\bproblems\x12\x1b\n" +
+	"\bwarnings\x18\xad\x02 \x03(\tR\bwarnings\x1aO\n" +
 	"\fByAgentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.reprise.v1.HoldingR\x05value:\x028\x01B5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"

@@ -202,8 +202,12 @@ func (x *Testimony) GetResumedIn() uint64 {
 
 // To a journal node's relay, which tells its lanes: an operator says that these nodes are gone for good.
 type NodesLost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Who said so. The node's gateway puts this on its disk before the lanes are told.
+	Act *journalpb.Control `protobuf:"bytes,340,opt,name=act,proto3" json:"act,omitempty"`
+	// Lane 0 has saved the act.
+	Journaled     bool `protobuf:"varint,341,opt,name=journaled,proto3" json:"journaled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +247,20 @@ func (x *NodesLost) GetNodes() []uint32 {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *NodesLost) GetAct() *journalpb.Control {
+	if x != nil {
+		return x.Act
+	}
+	return nil
+}
+
+func (x *NodesLost) GetJournaled() bool {
+	if x != nil {
+		return x.Journaled
+	}
+	return false
 }
 
 // From a worker's witness to every journal node. Workers do not listen, so this opens the way to it.
@@ -286,7 +304,7 @@ var File_reprise_mesh_v1_witness_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/witness.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/witness.proto\"h\n" +
+	"\x1dreprise/mesh/v1/witness.proto\x12\x0freprise.mesh.v1\x1a reprise/journal/v1/control.proto\x1a reprise/journal/v1/witness.proto\"h\n" +
 	"\x06Attest\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.reprise.journal.v1.LaneRecordR\x06record\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
@@ -302,9 +320,11 @@ const file_reprise_mesh_v1_witness_proto_rawDesc = "" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x18\n" +
 	"\amachine\x18\b \x01(\x06R\amachine\x12\x1d\n" +
 	"\n" +
-	"resumed_in\x18\t \x01(\x04R\tresumedIn\"!\n" +
+	"resumed_in\x18\t \x01(\x04R\tresumedIn\"p\n" +
 	"\tNodesLost\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x10\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12.\n" +
+	"\x03act\x18\xd4\x02 \x01(\v2\x1b.reprise.journal.v1.ControlR\x03act\x12\x1d\n" +
+	"\tjournaled\x18\xd5\x02 \x01(\bR\tjournaled\"\x10\n" +
 	"\x0eWitnessPresentB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
@@ -326,15 +346,17 @@ var file_reprise_mesh_v1_witness_proto_goTypes = []any{
 	(*NodesLost)(nil),            // 2: reprise.mesh.v1.NodesLost
 	(*WitnessPresent)(nil),       // 3: reprise.mesh.v1.WitnessPresent
 	(*journalpb.LaneRecord)(nil), // 4: reprise.journal.v1.LaneRecord
+	(*journalpb.Control)(nil),    // 5: reprise.journal.v1.Control
 }
 var file_reprise_mesh_v1_witness_proto_depIdxs = []int32{
 	4, // 0: reprise.mesh.v1.Attest.record:type_name -> reprise.journal.v1.LaneRecord
 	4, // 1: reprise.mesh.v1.Testimony.record:type_name -> reprise.journal.v1.LaneRecord
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: reprise.mesh.v1.NodesLost.act:type_name -> reprise.journal.v1.Control
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_witness_proto_init() }

@@ -16,8 +16,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // The notices of amendments are like a Board's, but may be many. So they lie in a folder for each lineage, and
@@ -70,7 +70,8 @@ func (a *Archive) readersStanding(ctx context.Context) (Standing, error) {
 }
 
 // HeedAmendments calls heed with the notices of other lineages, unless it has succeeded with just those before, at any node.
-func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) error) error {
+// done tells heed whether it has by now.
+func (a *Archive) HeedAmendments(ctx context.Context, heed func(notices []Amendment, done func() bool) error) error {
 	ctx = store.Steady(ctx)
 	if _, err := a.readersStanding(ctx); err != nil {
 		return err
@@ -88,7 +89,11 @@ func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) err
 		return err
 	}
 	heeded := fmt.Sprintf("%s%s/heeded-%016x", amendmentsFolder, a.Lineage(), model.Checksum([]byte(strings.Join(keys, " "))))
-	if _, err := a.store.Written(ctx, heeded); err == nil {
+	done := func() bool {
+		_, err := a.store.Written(ctx, heeded)
+		return err == nil
+	}
+	if done() {
 		return nil
 	}
 	notices, steps := make([]Amendment, len(keys)), make([]func() error, len(keys))
@@ -113,7 +118,7 @@ func (a *Archive) HeedAmendments(ctx context.Context, heed func([]Amendment) err
 		return err
 	}
 	notices = slices.DeleteFunc(notices, func(n Amendment) bool { return n.Change.Job == 0 })
-	if err := heed(notices); err != nil || line == nil {
+	if err := heed(notices, done); err != nil || line == nil {
 		return err
 	}
 	// Without these notes they are only heeded again.

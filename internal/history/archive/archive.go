@@ -24,8 +24,8 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 const (
@@ -70,6 +70,8 @@ type Archive struct {
 	found  bool
 	origin *historypb.Origin
 	parent *Archive
+	// former are the parents that a copy has replaced. Reads may still be under way in them.
+	former []*Archive
 	forks  map[model.LaneID][]*historypb.Fork
 }
 
@@ -102,10 +104,16 @@ func (a *Archive) Width() int { return a.store.Width() }
 
 // Close releases the archive's connections.
 func (a *Archive) Close() error {
-	if _, parent := a.descent(); parent != nil {
-		return errors.Join(parent.Close(), a.store.Close())
+	a.mu.Lock()
+	parents := append(slices.Clip(a.former), a.parent)
+	a.mu.Unlock()
+	err := a.store.Close()
+	for _, parent := range parents {
+		if parent != nil {
+			err = errors.Join(parent.Close(), err)
+		}
 	}
-	return a.store.Close()
+	return err
 }
 
 // Lineage returns the one that is read.

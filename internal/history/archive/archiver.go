@@ -11,9 +11,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
@@ -97,6 +97,8 @@ type Archiver struct {
 	// lost has the segments that the last patrol missed, until the next step.
 	lost  index.Holes
 	epoch model.Epoch
+	// through is the time of that epoch.
+	through int64
 }
 
 // Epoch returns the epoch through which the archive is known to hold the lane.
@@ -104,6 +106,17 @@ func (a *Archiver) Epoch() model.Epoch {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.epoch
+}
+
+// Lag returns how much of the lane's time the archive is not known to hold. Until that has been read, it counts from its own first call.
+func (a *Archiver) Lag() time.Duration {
+	now := a.Index.Status().Position.GetTime()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.through == 0 {
+		a.through = now
+	}
+	return time.Duration(max(now-a.through, 0))
 }
 
 // Archived returns how many segments the replica has found in the archive, or put there.
@@ -262,7 +275,7 @@ func (a *Archiver) noteEpoch() error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.noted, a.epoch = a.archived, model.Epoch(last.End.Epoch)
+	a.noted, a.epoch, a.through = a.archived, model.Epoch(last.End.Epoch), last.End.Time
 	return nil
 }
 

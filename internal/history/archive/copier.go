@@ -13,20 +13,22 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 )
 
 const (
 	// A table is copied after so many segments. The catalog must be whole before it answers, and the map of cells is only a shortcut.
 	catalogEvery, cellsEvery = 16, 256
-	copierRest               = time.Second
 	// A copy shares runs with so many of the latest, since replicas take turns and have different runs.
 	sharedCopies = 4
 	// spareFolder has the runs of the records' own copies.
 	spareFolder = "catalog/"
 )
+
+var copierRests = backoff.Waits[time.Duration]{First: time.Second, Most: time.Hour}
 
 // Freeze returns a table once it covers so many segments, or history.ErrBehind.
 type Freeze func(ctx context.Context, segments uint64) (*runs.Frozen, error)
@@ -49,7 +51,7 @@ func (c *Copier) Run(ctx context.Context) {
 		every = catalogEvery
 	}
 	var covered uint64
-	for rest := copierRest; ctx.Err() == nil; history.Sleep(ctx, history.UntilBeat(rest)) {
+	for rest := copierRests.First; ctx.Err() == nil; history.Sleep(ctx, history.UntilBeat(rest)) {
 		archived, rank := a.segments.Load(), uint64(len(a.before()))
 		if covered == 0 && rank > 0 {
 			covered = archived
@@ -64,8 +66,8 @@ func (c *Copier) Run(ctx context.Context) {
 			}
 		}
 		if err == nil || errors.Is(err, history.ErrBehind) {
-			rest = copierRest
-		} else if rest = min(2*rest, time.Hour); rest > time.Minute && ctx.Err() == nil {
+			rest = copierRests.First
+		} else if rest = copierRests.After(rest); rest > time.Minute && ctx.Err() == nil {
 			a.Index.Log.Warn("a table cannot be copied to the archive, so a repair would take longer", "lane", a.Index.Lane, "error", err)
 		}
 	}

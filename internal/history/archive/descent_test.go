@@ -155,10 +155,21 @@ func TestANodeThatAnOldForkGaveUpAddsNothing(t *testing.T) {
 
 func TestARunDoesNotGoOnFromAnothersSegmentWithTheSameSummary(t *testing.T) {
 	t.Parallel()
+	mustNotJoinRunsThatDifferIn(t, 2)
+}
+
+// The lane was behind, or the runs began with the same seal.
+func TestNorFromOneThatASegmentWithTheSameBytesFollows(t *testing.T) {
+	t.Parallel()
+	mustNotJoinRunsThatDifferIn(t, 1)
+}
+
+// mustNotJoinRunsThatDifferIn has one run archive three segments, and changes the last input of one of them.
+func mustNotJoinRunsThatDifferIn(t *testing.T, number uint64) {
 	folder, script, other := t.TempDir(), historytest.NewScript(1, 1, 0, lastEpoch, 100), historytest.NewScript(1, 1, 0, lastEpoch, 100)
-	end := archivedOnly(t, t.TempDir(), script).segment(t, 2).End
-	changed := false
-	for at := end.Index; !changed; at-- {
+	whole := archivedOnly(t, t.TempDir(), script)
+	end, changed := whole.segment(t, 2).End, false
+	for at := whole.segment(t, number).End.Index; !changed; at-- {
 		for in := range model.Inputs(other.Entries[at-1]) {
 			if in.Kind == model.KindResults || in.Kind == model.KindClient {
 				in.Body[0], changed = in.Body[0]+1, true

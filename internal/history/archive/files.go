@@ -8,8 +8,8 @@ import (
 	"io"
 
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // Each piece of a job's file is one object, as it is. A claim is written after its pieces have been read back, and so is their receipt.

@@ -70,12 +70,20 @@ func (a *Archive) givenUp(name string) bool {
 // Inventory looks for all that an extent needs. It fails if a segment is missing whose loss has not been accepted.
 func (a *Archive) Inventory(ctx context.Context, extent []uint64) (lacks Lacks, _ error) {
 	ctx = store.Steady(ctx)
+	var gaps error
 	for lane, count := range extent {
-		if lost, err := a.lostSegments(ctx, model.LaneID(lane), count, nil); len(lost) > 0 {
-			return lacks, fmt.Errorf("the archive %w: %w", errDamaged, err)
-		} else if err != nil {
+		lost, err := a.lostSegments(ctx, model.LaneID(lane), count, nil)
+		switch {
+		case len(lost) > 0 && gaps == nil:
+			gaps = fmt.Errorf("the archive %w: %w", errDamaged, err)
+		case len(lost) > 0:
+			gaps = fmt.Errorf("%w; %w", gaps, err)
+		case err != nil:
 			return lacks, err
 		}
+	}
+	if gaps != nil {
+		return lacks, gaps
 	}
 	return a.jobsLack(ctx, extent)
 }

@@ -197,15 +197,12 @@ func (a *Archive) readCompressed(ctx context.Context, key string, section *histo
 }
 
 func (a *Archive) readFrame(ctx context.Context, key string, frame *historypb.Frame) (entries [][]byte, _ error) {
+	if frame.Entries > 0 {
+		return a.readStripe(ctx, key, frame)
+	}
 	data, err := a.readCompressed(ctx, key, frame.Section)
 	if err != nil {
 		return nil, err
-	}
-	if frame.Entries > 0 {
-		if entries = joinStripe(data, frame); entries == nil {
-			return nil, damaged(key)
-		}
-		return entries, nil
 	}
 	for len(data) > 0 {
 		entry, size := protowire.ConsumeBytes(data)

@@ -11,8 +11,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
@@ -242,13 +242,8 @@ func (a *Archiver) mendBefore(ctx context.Context, segment *historypb.Summary, h
 	if err != nil {
 		return err
 	}
-	lastSeal, err := a.Index.EntryOf(ctx, model.Epoch(before.End.Epoch))
-	if err != nil {
-		return err
-	}
-	// Two runs that part after a segment's last seal may give it the same summary, and one must not go on from the other's entries.
 	if err = a.Archive.confirm(ctx, before); err == nil {
-		err = a.Archive.compareEntries(ctx, a.Index, before, head.Divergences, lastSeal)
+		err = a.checkSameRun(ctx, before, head.Divergences)
 	}
 	if errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
 		return a.upload(ctx, before, head, err)

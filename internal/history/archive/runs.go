@@ -12,7 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // One lineage has two runs if folders were put back and started without a recovery, and each may have been the first to archive some lane.
@@ -49,7 +49,10 @@ func (a *Archive) sharedThrough(ctx context.Context, extent []uint64, lane model
 func (a *Archive) vouchedThrough(ctx context.Context, extent []uint64, end model.Epoch) (model.Epoch, error) {
 	at := &historypb.Origin{Extent: extent}
 	// What a shared seal calls hashed was so before the runs parted.
-	shared, _, err := a.SealOf(ctx, at, model.ControlLane, uint64(end+1))
+	shared, err := lastTimedSeal(end+1, func(epoch model.Epoch) (model.Seal, error) {
+		seal, _, err := a.SealOf(ctx, at, model.ControlLane, uint64(epoch))
+		return seal, err
+	})
 	if err != nil || shared.Chained >= end {
 		return end, err
 	}
@@ -61,6 +64,48 @@ func (a *Archive) vouchedThrough(ctx context.Context, extent []uint64, end model
 	}
 	other, err := a.FirstOtherHash(ctx, at, shared.Chained, end, lanes)
 	return cmp.Or(other, end+1) - 1, err
+}
+
+// lastTimedSeal returns the last seal, through an epoch, whose time a clock has set. Two runs can each make a later one, with the same time.
+func lastTimedSeal(epoch model.Epoch, sealOf func(model.Epoch) (model.Seal, error)) (model.Seal, error) {
+	seal, err := sealOf(epoch)
+	for err == nil && seal.Epoch > 1 {
+		before, err := sealOf(seal.Epoch - 1)
+		if err != nil && !IsLoss(err) {
+			return seal, err
+		} else if seal.Time-before.Time != model.BlindGap || before.Epoch != seal.Epoch-1 {
+			break
+		}
+		seal = before
+	}
+	return seal, err
+}
+
+// checkSameRun keeps a log from going on from another run's entries, given the archived segment before its next. Two runs can give the same summary to each segment
+// in which they differ only after a seal that they share. So it compares the ends of the segments that may have been written since they parted.
+func (a *Archiver) checkSameRun(ctx context.Context, before *historypb.Summary, divergences []*journalpb.Divergence) error {
+	// mostCompared bounds the cost while a stalled lane holds the hashes back.
+	const mostCompared = 4
+	compareEnd := func(segment *historypb.Summary) error {
+		lastSeal, err := a.Index.EntryOf(ctx, model.Epoch(segment.End.Epoch))
+		if err != nil {
+			return err
+		}
+		return a.Archive.compareEntries(ctx, a.Index, segment, divergences, lastSeal)
+	}
+	if err := compareEnd(before); err != nil {
+		return err
+	}
+	shared, err := lastTimedSeal(model.Epoch(before.End.Epoch), func(epoch model.Epoch) (model.Seal, error) { return a.Index.SealOf(ctx, epoch) })
+	for s := before; err == nil && s.Start.Epoch > uint64(shared.Chained) && s.Number > max(a.released, a.expired) && before.Number-s.Number+1 < mostCompared; {
+		if s, err = a.Index.Summary(s.Number - 1); err == nil {
+			err = compareEnd(s)
+		}
+	}
+	if IsLoss(err) { // It is mended before the log lets it go.
+		return nil
+	}
+	return err
 }
 
 // FirstOtherHash returns the first epoch after one, and up to end, whose saved hash does not follow from each lane's digests, or 0.

@@ -132,6 +132,28 @@ func joinStripe(blocks []byte, frame *historypb.Frame) [][]byte {
 	return entries
 }
 
+// readStripe returns a stripe's entries. Given all its blocks at once, the decoder would copy the earlier ones anew for each.
+func (a *Archive) readStripe(ctx context.Context, object string, frame *historypb.Frame) ([][]byte, error) {
+	compressed, err := a.readSection(ctx, object, frame.Section)
+	if err != nil {
+		return nil, err
+	}
+	var block []byte
+	blocks := make([]byte, 0, len(compressed))
+	for row := range slices.Chunk(frame.Blocks, blockRowBytes) {
+		size := min(int(binary.LittleEndian.Uint32(row[8:])), len(compressed))
+		if block, err = zstd.DecodeTo(block[:0], compressed[:size]); err != nil {
+			return nil, damaged(object)
+		}
+		blocks, compressed = append(blocks, block...), compressed[size:]
+	}
+	entries := joinStripe(blocks, frame)
+	if entries == nil || len(compressed) > 0 {
+		return nil, damaged(object)
+	}
+	return entries, nil
+}
+
 // blockOf returns the block of a stripe that a stream would be in. It may be empty.
 func blockOf(frame *historypb.Frame, key uint64) *historypb.Section {
 	le, section := binary.LittleEndian, &historypb.Section{Offset: frame.Section.GetOffset()}

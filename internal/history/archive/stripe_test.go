@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -44,5 +45,22 @@ func TestAJobIsReadFromItsOwnBlocks(t *testing.T) {
 	got := historytest.Read(t, fresh.Index, &historypb.ReadRequest{Topic: historypb.Topic_TOPIC_TAPE, Cell: uint64(cell), FromEpoch: 26, ThroughEpoch: 50})
 	if want := script.Packed(26, 50, func(in *model.Input) bool { return in.Cell == cell || in.Kind == model.KindMarker }); len(want) < 60<<10 || !bytes.Equal(got, want) {
 		t.Fatalf("got %d bytes, want %d", len(got), len(want))
+	}
+}
+
+func TestReadingAStripeCostsInProportionToIt(t *testing.T) {
+	r := startReplica(t, t.TempDir(), historytest.NewScriptUnder(2, 1, 1, 60, 200<<10), replicaOptions{semantics: 2})
+	historytest.Eventually(t, "the log to shrink", func() bool { return r.Index.Closed() == 2 && r.first() == r.Index.ResumeIndex() })
+	receipt, holder, err := r.Archive.receipt(t.Context(), segmentID{1, 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	entries, err := holder.readFrame(t.Context(), receipt.Object, receipt.Stripes[0])
+	runtime.ReadMemStats(&after)
+	size, blocks := uint64(len(bytes.Join(entries, nil))), len(receipt.Stripes[0].Blocks)/blockRowBytes
+	if allocated := after.TotalAlloc - before.TotalAlloc; err != nil || size < frameBytes || allocated > 8*size {
+		t.Fatalf("%d bytes in %d blocks took %d, %v", size, blocks, allocated, err)
 	}
 }

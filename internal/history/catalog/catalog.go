@@ -9,20 +9,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
 const (
 	// Changes are stored once there are maxUnsaved of them or maxUnsavedBytes, or saveEvery after the last time.
-	maxUnsaved      = 8192
+	maxUnsaved      = 16384
 	maxUnsavedBytes = 16 << 20
 	saveEvery       = 30 * time.Second
 	retryAfter      = time.Second
@@ -130,7 +131,7 @@ func (c *Catalog) follow(ctx context.Context) error {
 	for err == nil && ctx.Err() == nil {
 		if err = c.keepUp(ctx); err == nil {
 			select {
-			case <-time.After(history.UntilBeat(takeEvery)):
+			case <-time.After(c.rest()):
 			case <-c.hurry:
 			case change := <-mended:
 				c.mu.Lock()
@@ -150,6 +151,16 @@ func (c *Catalog) follow(ctx context.Context) error {
 		return errors.Join(err, s.Close())
 	}
 	return errors.Join(err, s.save(c.seal), s.Close())
+}
+
+// rest returns how long Run waits between two takes. Every replica has the same changes, so on the clock's beat all would save at once.
+func (c *Catalog) rest() time.Duration {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if len(c.store.jobs) < stepJobs {
+		return history.UntilBeat(takeEvery)
+	}
+	return rand.N(2 * takeEvery)
 }
 
 // timedSource gives the times of seals without their epochs' inputs.

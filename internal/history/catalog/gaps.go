@@ -11,10 +11,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
@@ -33,7 +33,7 @@ func (c *Catalog) deriveAround(ctx context.Context, from, through model.Epoch, v
 			return visit(seal, outcome)
 		})
 		expired := c.passesExpired && errors.Is(damage, history.ErrExpired)
-		if c.NoArchive && errors.Is(damage, cluster.ErrArchiveDown) {
+		if c.NoArchive && errors.Is(damage, history.ErrArchiveDown) {
 			var err error
 			if from, err = c.skipUnarchived(ctx, from, through); err != nil {
 				return err

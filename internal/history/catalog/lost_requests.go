@@ -8,8 +8,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // The grid knows a job's request id for minutes after it has forgotten the job, so the checkpoint after a gap

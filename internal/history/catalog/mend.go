@@ -12,10 +12,11 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/catalog/runs"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
@@ -49,7 +50,8 @@ func (c *Catalog) mend(ctx context.Context, table *runs.Table, changes chan<- fu
 		case <-ctx.Done():
 		}
 	}
-	for rest := retryAfter; ctx.Err() == nil; rest = min(2*rest, time.Minute) {
+	rests := backoff.Waits[time.Duration]{First: retryAfter, Most: time.Minute}
+	for rest := rests.First; ctx.Err() == nil; rest = rests.After(rest) {
 		mended := map[uint64]bool{}
 		found := func(job uint64, result *reprisev1.Payload) {
 			mended[job] = true

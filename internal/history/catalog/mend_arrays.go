@@ -7,10 +7,10 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // gather makes an array's result again from its members', since the grid's inputs of its time have expired. It returns history.ErrExpired if any is gone.

@@ -14,7 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 const (
@@ -31,9 +31,6 @@ const (
 
 // ErrUnavailable marks the failure of every replica of a lane.
 var ErrUnavailable = errors.New("history is unavailable")
-
-// ErrArchiveDown marks a read of what only the archive holds, when no replica of the lane can get it from there.
-var ErrArchiveDown = errors.New("the archive cannot be read")
 
 // replica is a lane on the node with a base URL, or on this node if that is empty.
 type replica struct {
@@ -228,7 +225,7 @@ func (s *Source) persist(ctx context.Context, lane model.LaneID, try func(r repl
 		case errors.As(err, new(damageError)) && time.Since(hopeAt) > damagedAfter:
 			return err
 		case errors.As(err, new(outageError)) && time.Since(hopeAt) > outageAfter:
-			return fmt.Errorf("%w, and the journal nodes no longer hold this part of the history; try again once it is back: %s", ErrArchiveDown, err.Error())
+			return fmt.Errorf("%w, and the journal nodes no longer hold this part of the history; try again once it is back: %s", history.ErrArchiveDown, err.Error())
 		case time.Since(hopeAt) > giveUpAfter:
 			return fmt.Errorf("%w: no replica of lane %d could answer; see `reprise cluster`: %w", ErrUnavailable, lane, err)
 		}

@@ -3,6 +3,9 @@ package horizon_test
 import (
 	"crypto/rand"
 	"fmt"
+	"regexp"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,6 +112,40 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 			wantHeld(c)
 		})
 	}
+}
+
+func TestASlowNodeDoesNotUndoAShareThatFollowsAnothersRepetition(t *testing.T) {
+	t.Parallel()
+	w, eve := &world{keepLocal: time.Hour}, []string{"eve"}
+	w.found(t)
+	w.Start(w.Nodes()...)
+	job, putBack := w.Wait(w.Submit(large, &reprisev1.JobSpec{ReadableBy: eve})).Id, w.copyFolders()
+	w.change(job, &reprisev1.AmendJobRequest{Unshare: eve})
+	historytest.Eventually(t, "the notice", func() bool { return len(w.keys("^amendments/")) > 0 })
+	putBack()
+
+	var held atomic.Bool
+	notice, released := regexp.MustCompile(`^amendments/\w+/\d+-`), make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	w.objects.SetDelay(func(key string) {
+		if notice.MatchString(key) && !held.Swap(true) {
+			<-released
+		}
+	})
+	w.AcceptLoss, w.Rewind = true, true
+	w.Start(w.Nodes()...)
+	historytest.Eventually(t, "a quicker node's repetition", func() bool { return len(w.keys("/heeded-")) > 0 })
+	w.change(job, &reprisev1.AmendJobRequest{ReadableBy: eve})
+	release()
+	for _, url := range w.Client.Endpoints() { // A node answers her once it has heeded the notices.
+		api := reprisev1connect.NewRepriseServiceClient(w.Client.As("eve").HTTP(), url)
+		historytest.Eventually(t, "an answer for eve", func() bool {
+			_, err := api.GetJob(t.Context(), connect.NewRequest(&reprisev1.GetJobRequest{Job: job}))
+			return connect.CodeOf(err) != connect.CodeUnavailable
+		})
+	}
+	w.wantMarks(map[uint64]string{job: "[] [eve] false"})
 }
 
 func TestACousinsUnshareAndHoldAreRepeatedOnceWhateverTheirRevision(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 func TestStepsCoverOnlyTheLivesOfKeptJobs(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // filter copies the inputs that a reader asked for, with or without their carried bytes.
@@ -181,4 +181,17 @@ func (l *Lane) EntryOf(ctx context.Context, epoch model.Epoch) (uint64, error) {
 		return 0, err
 	}
 	return entries[0], nil
+}
+
+// SealOf returns an epoch's seal or marker.
+func (l *Lane) SealOf(ctx context.Context, epoch model.Epoch) (model.Seal, error) {
+	seals, _, err := l.sealsFrom(ctx, epoch)
+	var in model.Input
+	if err == nil {
+		_, err = in.Read(seals[0])
+	}
+	if err != nil {
+		return model.Seal{}, err
+	}
+	return in.Seal()
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // Once it has caught up, the indexer rests for longestRest, so that it wakes for many

@@ -15,7 +15,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
@@ -111,6 +111,23 @@ func (l *Lane) readRows(from, count uint64) ([]byte, error) {
 		return nil, errDamaged
 	}
 	return rows, nil
+}
+
+// Outruns reports whether the files of a lane's index, which nothing has open, have a segment that ends after an entry.
+func Outruns(files disk.FS, lane model.LaneID, entry uint64) bool {
+	l := &Lane{Config: Config{Lane: lane}}
+	var err error
+	if l.rows, err = files.Open(l.rowsName()); err != nil {
+		return false
+	}
+	defer l.rows.Close()
+	size, _ := l.rows.Size() // What cannot be read is built again.
+	for count := uint64(size) / RowBytes; count > 0; count-- {
+		if last, err := l.readRow(count - 1); err == nil {
+			return last.End.Index > entry
+		}
+	}
+	return false
 }
 
 // Rows returns those of some closed segments. One that is gone has zeros.

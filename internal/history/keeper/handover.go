@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // A new replica builds its index and its catalog from the archive. These say whether a lane can do without an old one's.

@@ -20,13 +20,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/catalog"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -95,8 +95,10 @@ type Keeper struct {
 	replicas map[model.LaneID]*replica
 
 	otherRun atomic.Bool
-	horizon  knownHorizon
-	past     *horizon.Past
+	// debt, if set, says that a restore has left its copy to the cluster.
+	debt    atomic.Pointer[debt]
+	horizon knownHorizon
+	past    *horizon.Past
 }
 
 // replica is what runs for one of the node's lanes.
@@ -157,6 +159,11 @@ func start(config Config, at *historypb.Origin) (*Keeper, error) {
 	k.follow(ctx, config.Journal.Lanes())
 	go func() {
 		defer close(k.done)
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		if kept != nil && at == nil {
+			watching.Go(func() { k.watchDebt(ctx) })
+		}
 		for asked := new(pleas); ; k.makeRoom(asked) {
 			select {
 			case <-k.missed:
@@ -193,6 +200,9 @@ func (k *Keeper) Problems() []string {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	var problems []string
+	if debt := k.debt.Load(); debt != nil && debt.failure != nil && time.Now().Before(debt.until) {
+		problems = append(problems, fmt.Sprintf("%s cannot copy the history from %s: %v", k.config.Self, debt.from, debt.failure))
+	}
 	for id, r := range k.replicas {
 		if err := r.index.Problem(); err != nil {
 			problems = append(problems, fmt.Sprintf("%s: lane %d is not being indexed: %v", k.config.Self, id, err))
@@ -227,6 +237,14 @@ func (k *Keeper) OtherRun() error {
 func (k *Keeper) Archived(lane model.LaneID) model.Epoch {
 	if r := k.replica(lane); r != nil && r.archiver != nil {
 		return r.archiver.Epoch()
+	}
+	return 0
+}
+
+// ArchiveLag returns how much of a lane's time this node has yet to find in the archive, if there is one.
+func (k *Keeper) ArchiveLag(lane model.LaneID) time.Duration {
+	if r := k.replica(lane); r != nil && r.archiver != nil {
+		return r.archiver.Lag()
 	}
 	return 0
 }

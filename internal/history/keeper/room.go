@@ -6,10 +6,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 )
 
 // A full node asks for checkpoints ever more rarely, since each is archived for good, and it may not be the log that fills the disk.
-const firstPlea, rarestPlea = 2 * time.Second, time.Hour
+var pleaGaps = backoff.Waits[time.Duration]{First: 2 * time.Second, Most: time.Hour}
 
 // Room is the space of a node's log.
 type Room interface {
@@ -32,7 +33,7 @@ func (k *Keeper) makeRoom(p *pleas) {
 	if room.SetArchived(archived); !archived || room.Writable() {
 		*p = pleas{}
 	} else if now := time.Now(); now.After(p.next) {
-		p.gap = min(max(2*p.gap, firstPlea), rarestPlea)
+		p.gap = pleaGaps.After(p.gap)
 		p.next = now.Add(p.gap)
 		for _, node := range k.config.Journal.Topology().GetLanes()[model.ControlLane].Replicas {
 			k.config.Mesh.Post(actor.Addr{Node: model.NodeID(node), Port: actor.LanePort(model.ControlLane)}, &meshpb.TakeCheckpoint{})

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // inFlight returns the crossings that were sent by the horizon and stamped after it. No replay reaches them, but its checkpoint has them.

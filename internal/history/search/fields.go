@@ -24,6 +24,8 @@ const (
 
 var stateWords, reasonWords = wordsOf(reprisev1.JobState_name, "JOB_STATE_"), wordsOf(reprisev1.Reason_name, "REASON_")
 
+var setbackWords = wordsOf(reprisev1.Setback_name, "SETBACK_")
+
 func wordsOf(names map[int32]string, prefix string) []string {
 	words := make([]string, slices.Max(slices.Collect(maps.Keys(names)))+1)
 	for number, name := range names {
@@ -84,6 +86,7 @@ var plainFields = map[string]func(*reprisev1.Job, *sink){
 	"group":     func(j *reprisev1.Job, s *sink) { s.names(j.Spec.GetGroup()) },
 	"state":     func(j *reprisev1.Job, s *sink) { s.names(wordFor(stateWords, j.State)) },
 	"reason":    func(j *reprisev1.Job, s *sink) { s.names(wordFor(reasonWords, j.Reason)) },
+	"setback":   func(j *reprisev1.Job, s *sink) { s.names(wordFor(setbackWords, j.Setback)) },
 	"submitted": func(j *reprisev1.Job, s *sink) { s.time(j.SubmittedAt) },
 	"ended":     func(j *reprisev1.Job, s *sink) { s.time(j.EndedAt) },
 	faultField:  func(j *reprisev1.Job, s *sink) { s.ids(j.Faults...) },

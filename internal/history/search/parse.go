@@ -179,6 +179,8 @@ func (c *condition) setValue(text string, quoted bool, now time.Time) error {
 		return fmt.Errorf("the states are %s", strings.Join(stateWords[1:], ", "))
 	case (c.field == "reason" || c.field == "fault.reason") && !slices.Contains(reasonWords[1:], text):
 		return fmt.Errorf("the reasons are %s", strings.Join(reasonWords[1:], ", "))
+	case c.field == "setback" && !slices.Contains(setbackWords[1:], text):
+		return fmt.Errorf("the setbacks are %s", strings.Join(setbackWords[1:], ", "))
 	case c.field == holdField:
 		if c.text = []byte(strings.ToLower(text)); string(c.text) != "true" && string(c.text) != "false" {
 			return errors.New("hold is true or false")

@@ -92,6 +92,7 @@ func (e *Env) forward(next model.NodeID, agent actor.Addr, fromAgent bool, msg a
 }
 
 // Take sends a message for an agent on to it, and returns one from an agent. Otherwise msg is nil.
+// The agent answers to this node, which is therefore its way back, whatever it has heard of the agent's links.
 func (e *Env) Take(from actor.Addr, m *meshpb.Forwarded) (agent actor.Addr, msg proto.Message) {
 	agent = actor.Addr{Node: model.NodeID(m.Agent), Port: actor.Port(m.Port)}
 	msg, err := m.Body.UnmarshalNew()
@@ -101,6 +102,7 @@ func (e *Env) Take(from actor.Addr, m *meshpb.Forwarded) (agent actor.Addr, msg 
 	if m.FromAgent {
 		return agent, msg
 	}
+	e.Set(Way{Agent: agent.Node, Leader: from.Node, Via: e.Self().Node})
 	e.Env.Send(agent, msg)
 	return agent, nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/hop"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -14,7 +13,7 @@ import (
 
 // stranded reports whether a node is an agent for which one must.
 func (l *Lane) stranded(node model.NodeID) bool {
-	return node.Role() == model.Agent && l.links.Fails(node, l.log.Leader) && rules.InForce(l.log.Topology).ForwardsForAgents()
+	return node.Role() == model.Agent && l.links.Fails(node, l.log.Leader) && l.links.Forwards(l.log.Leader)
 }
 
 // findWay is called with each word of a node's reach.
@@ -29,7 +28,7 @@ func (l *Lane) findWay(node model.NodeID) {
 	case l.log.Leader != self:
 		way.Leader, way.Via = l.log.Leader, self
 	default:
-		able := l.links.FeedersOf(node)
+		able := l.links.WaysOf(node)
 		if len(able) == 0 {
 			return
 		}

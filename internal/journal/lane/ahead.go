@@ -18,6 +18,7 @@ type anteroom struct {
 	log     *logbook.Log
 	writer  *logbook.Writer
 	admit   func(model.NodeID, *meshpb.Vouch)
+	timed   func(model.NodeID, time.Duration)
 	waiting []earlyVouch
 	// committed is the lane's as of the last flush.
 	committed uint64
@@ -39,10 +40,10 @@ func (a *anteroom) take(worker model.NodeID, m *meshpb.Vouch) {
 			a.admit(worker, m)
 		}
 	case m.AheadIndex <= a.committed:
-		a.writer.TimeVouch(m.AheadIndex)
+		a.timed(worker, a.writer.TimeVouch(m.AheadIndex))
 		a.admit(worker, m)
 	case m.AheadIndex <= a.writer.Proposed():
-		a.writer.TimeVouch(m.AheadIndex)
+		a.timed(worker, a.writer.TimeVouch(m.AheadIndex))
 		a.waiting = append(a.waiting, earlyVouch{worker, a.admitInward(worker, m), a.env.Uptime()})
 	}
 }

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -12,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/crew"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
+	"github.com/reprise-grid/reprise/internal/journal/lane/shortcut"
 	"github.com/reprise-grid/reprise/internal/journal/lane/verify"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -38,12 +40,14 @@ type dataDuties struct {
 	inquiries inquiries
 	anteroom  anteroom
 	outlet    *outlet
+	entrance  *shortcut.Entrance
 	answers   answers
 
-	ticks    int
-	reported progress
-	reportAt time.Duration
-	work     workCount
+	ticks int
+	// reported is in the last report, and toldAll in the last that every replica was sent.
+	reported, toldAll progress
+	reportAt          time.Duration
+	work              workCount
 }
 
 // progress is what the control lane waits to hear about.
@@ -60,12 +64,12 @@ type progress struct {
 func newDataDuties(l *Lane, offers actor.Env, writer *logbook.Writer) *dataDuties {
 	d := &dataDuties{
 		env: l.env, log: l.log, writer: writer, view: l.config.View, answers: answers{env: l.env, lane: l.log.Lane},
-		desk: admission.New(offers, l.log, writer, nil, 0), verifier: verify.New(l.log, writer),
+		desk: admission.New(offers, l.log, writer, nil, 0), verifier: verify.New(l.log, writer), entrance: shortcut.NewEntrance(l.log.Lane),
 	}
 	d.markers = newMarkerSources(l.log, writer, d.desk)
-	d.anteroom = anteroom{env: l.env, log: l.log, writer: writer, admit: d.takeVouch}
 	d.outlet = newOutlet(l.env, l.log.Lane, writer.Term, l.log.Topology, l.log.Ledger, d.desk)
 	d.crew = crew.New(l.log, writer, l.links, &l.workers, d.verifier.Shards)
+	d.anteroom = anteroom{env: l.env, log: l.log, writer: writer, admit: d.takeVouch, timed: d.crew.Placement.NoteOutputs}
 	// The term keeps an answer to an earlier leadership from matching.
 	d.inquiries = inquiries{env: l.env, lane: l.log.Lane, workers: &d.crew.Placement.Workers, shards: d.verifier.Shards, lastID: writer.Term << 32}
 	return d
@@ -86,6 +90,14 @@ func (d *dataDuties) Receive(from actor.Addr, msg any) {
 	case *meshpb.Account:
 		if from.Node.Role() == model.Worker {
 			d.takeAccount(from.Node, m)
+		}
+	case *meshpb.ShortcutVouches:
+		if from.Node.Role() == model.Worker {
+			d.entrance.Take(from.Node, m)
+		}
+	case *meshpb.SavedLog:
+		if lane, ok := from.Port.Lane(); ok && from.Node.Role() == model.Journal {
+			d.entrance.Hear(lane, from.Node, m)
 		}
 	case *meshpb.Hello:
 		if from.Node.Role() == model.Worker {
@@ -150,8 +162,24 @@ func (d *dataDuties) Tick() {
 		d.outlet.crossings.Send(model.ControlLane, causes)
 	}
 	d.outlet.tick(&d.crew.Placement.Workers, d.log.Ledger)
-	if news || d.ticks%reportTicks == 0 {
-		d.report()
+	d.entrance.Tick(d.env.Uptime(), d.log.Ledger.Seal.Settled)
+	d.planShortcuts()
+	if news || d.ticks%reportTicks == 0 || d.progress() != d.toldAll {
+		d.report(0)
+	}
+}
+
+func (d *dataDuties) planShortcuts() {
+	fastest, _ := d.writer.CommitTimes()
+	plan := d.outlet.shortcuts.Plan(d.log, fastest, d.outlet.crossings.Leader)
+	if plan == nil {
+		return
+	}
+	for _, peer := range d.log.Raft.Peers() {
+		d.env.Send(actor.Addr{Node: peer.Node, Port: d.env.Self().Port}, plan)
+	}
+	for _, worker := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.crew.Placement.Workers[:]...)))) {
+		d.env.Send(actor.Addr{Node: worker, Port: actor.TapPort(d.log.Lane)}, plan)
 	}
 }
 
@@ -161,11 +189,17 @@ func (d *dataDuties) Flush() (wakeAt time.Duration) {
 		d.writer.Record(model.KindDigests, digests)
 	}
 	d.desk.Pace(d.log.Raft.Committed(), d.desk.WorkersLag())
+	resting := !d.crew.WakeSoon && !d.writer.Busy() && !d.desk.AwaitsEpoch()
+	d.markers.rest(resting)
+	d.log.Raft.SetResting(resting)
 	d.anteroom.flush()
+	d.entrance.Flush(d.desk.AdmitCrossing)
 	d.outlet.flush()
 	wakeAt = d.answers.flush(d.outlet.gate, &d.crew.Placement.Workers)
-	if now := d.progress(); now.busy != d.reported.busy || now != d.reported && d.env.Uptime() >= d.reportAt {
-		d.report()
+	if now := d.progress(); now.busy != d.reported.busy {
+		d.report(0)
+	} else if now != d.reported && d.env.Uptime() >= d.reportAt {
+		d.report(d.outlet.crossings.Leader(model.ControlLane))
 	}
 	return wakeAt
 }
@@ -194,7 +228,8 @@ func (d *dataDuties) progress() progress {
 	}
 }
 
-func (d *dataDuties) report() {
+// report goes to one replica of the control lane, or for 0 to all. Only their leader needs more than one in a tick.
+func (d *dataDuties) report(only model.NodeID) {
 	d.reported, d.reportAt = d.progress(), d.env.Uptime()+reportGap
 	first := d.log.Ledger.FirstUnchained()
 	report := &meshpb.LaneReport{
@@ -202,12 +237,17 @@ func (d *dataDuties) report() {
 		CellBytes: uint64(d.crew.Placement.Bytes()), InputsSinceCheckpoint: d.work.since(d.log.Ledger.CheckpointTime, d.log.Ledger.Inputs+d.log.Ledger.Crossings),
 		Epoch: uint64(d.log.Ledger.Seal.Epoch), ShorthandedMillicores: uint32(d.crew.ShorthandedMillicores),
 		Bytes: d.log.Ledger.Bytes, Millicores: uint32(d.crew.Millicores), Cells: uint32(d.crew.Placement.Cells()), Crew: d.crew.Roll(),
-		WorkersLag: int64(d.desk.WorkersLag()),
+		WorkersLag: int64(d.desk.WorkersLag()), Workers: uint32(d.crew.Placement.Seated()),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.log.Ledger.Balance(epoch))
 	}
 	report.Digests = model.JoinHashes(d.log.Ledger.Unchained[:len(report.Balances)])
+	if only != 0 {
+		d.env.Send(actor.Addr{Node: only, Port: actor.LanePort(model.ControlLane)}, report)
+		return
+	}
+	d.toldAll = d.reported
 	d.log.ToControlReplicas(actor.LanePort(model.ControlLane), report)
 }
 

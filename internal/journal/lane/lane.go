@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
+	"github.com/reprise-grid/reprise/internal/journal/lane/shortcut"
 	"github.com/reprise-grid/reprise/internal/journal/leads"
 	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -44,9 +45,8 @@ type Settings struct {
 	HeavyBytesPerS int
 	// MemoryBytes is the node's budget, which bounds the jobs that it admits while it leads the control lane. 0 means no limit.
 	MemoryBytes int64
-	// Cores and Pretended are as in leads.Holdings.
-	Cores     int
-	Pretended func(model.LaneID) int
+	// Cores are as in leads.Holdings.
+	Cores int
 	// ClockID is as in the node's clock samples.
 	ClockID uint64
 	// Earlier, unless 0, is a semantics version to serve under. Only the simulator sets it, to write a journal to upgrade from.
@@ -85,6 +85,7 @@ type Lane struct {
 	vitals  vitals
 	workers crew.Record
 	logged  workCount
+	ways    shortcut.Ways
 	// callers are those that the replica was last told of.
 	callers []model.NodeID
 	// standby is set in the control lane.
@@ -278,6 +279,10 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 			l.links.Hear(m)
 			l.findWay(model.NodeID(m.Node))
 		}
+	case *meshpb.Shortcuts:
+		if from.Node.Role() == model.Journal {
+			l.ways.Set(l.env, m)
+		}
 	case *meshpb.FindCheckpoint:
 		l.findCheckpoint(from, m)
 	case *journalpb.Topology:
@@ -313,6 +318,7 @@ func (l *Lane) Flush() {
 		l.syncRole()
 		l.sendFeeds()
 	}
+	l.ways.Tell(l.env, l.log.Raft)
 	l.publish()
 }
 

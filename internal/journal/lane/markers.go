@@ -36,6 +36,8 @@ type markerSources struct {
 	awaited model.Epoch
 	// better is what betterPlaced said then.
 	better model.NodeID
+	// resting is what the hosts were last told.
+	resting bool
 }
 
 type markerSource struct {
@@ -74,6 +76,16 @@ func (s *markerSources) tick(ticks int) {
 	s.better = s.betterPlaced(s.env.Self().Node)
 }
 
+// rest says whether the lane can do with several markers at a time. One that wakes asks for those that have been kept back.
+func (s *markerSources) rest(resting bool) {
+	woken := s.resting && !resting
+	if s.resting = resting; woken {
+		for _, h := range s.hosts {
+			s.watch(h, false)
+		}
+	}
+}
+
 // betterPlaced returns the only node that still gets seals through to this one, if that has lasted.
 // A broken link to the control lane's leader does that: it silences both ends' hosts here.
 func (s *markerSources) betterPlaced(self model.NodeID) model.NodeID {
@@ -110,7 +122,7 @@ func (s *markerSources) host(node model.NodeID) *markerSource {
 
 func (s *markerSources) watch(h *markerSource, rewind bool) {
 	s.env.Send(actor.Addr{Node: h.node, Port: actor.PortGrid}, &meshpb.WatchMarkers{
-		Lane: uint32(s.log.Lane), After: uint64(s.taken), Rewind: rewind, FromCell: uint64(s.writer.Undecided),
+		Lane: uint32(s.log.Lane), After: uint64(s.taken), Rewind: rewind, FromCell: uint64(s.writer.Undecided), Resting: s.resting,
 	})
 }
 
@@ -126,6 +138,9 @@ func (s *markerSources) receive(from actor.Addr, m *meshpb.Markers) {
 	}
 	h.silent = 0
 	for i, compressed := range m.Entries {
+		if first+model.Epoch(i) <= s.taken {
+			continue
+		}
 		entry, err := s2.Decode(nil, compressed)
 		// The gap makes the host send it again.
 		if err != nil || len(entry) > wal.MaxEntryBytes {
@@ -146,6 +161,7 @@ func (s *markerSources) receive(from actor.Addr, m *meshpb.Markers) {
 }
 
 func (s *markerSources) takeMarkers() {
+	defer s.desk.EndMarkers()
 	// Pieces come no faster than they commit, since an epoch may have any number.
 	for s.writer.Undecided == 0 || !s.writer.Swamped() {
 		entry := s.agreed(s.log.Quorum(model.ControlLane))

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
+	"github.com/reprise-grid/reprise/internal/journal/lane/shortcut"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -29,6 +29,7 @@ type outlet struct {
 	gate      *gate.Gate
 	bypasses  *bypasses
 	crossings *producer.Producer
+	shortcuts shortcut.Planner
 	// books are the lane's, whose first epoch is the one after founded.
 	books   *ledger.Ledger
 	founded model.Epoch
@@ -80,24 +81,15 @@ func (o *outlet) receive(from actor.Addr, msg any) {
 // take keeps out a crossing that its lane would refuse, since all others to that lane would wait behind it. It then returns what to tell the copy.
 func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch) (refusal *meshpb.Passed) {
 	for run := range gate.Runs(m) {
-		for i := 0; run.Channel != gate.Replies && i < len(run.Bodies); i++ {
-			if err := o.check(&run, i); err != nil {
-				return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", run.Cell, err)}
-			}
+		if run.Channel == gate.Replies {
+			continue
+		}
+		if err := admission.CheckRun(o.lane, &run); err != nil {
+			return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", run.Cell, err)}
 		}
 	}
 	o.gate.Take(worker, m)
 	return nil
-}
-
-func (o *outlet) check(run *gate.Run, i int) error {
-	var in model.Input
-	n, err := in.Read(run.Bodies[i])
-	if err != nil || n != len(run.Bodies[i]) || in.Kind != model.KindCrossing || model.CellID(in.Source) != run.Cell ||
-		model.CellID(in.Source).Lane() != o.lane || in.Seq != run.First+uint64(i) {
-		return errors.New("a crossing is not the one that its copy names")
-	}
-	return admission.WellFormed(model.LaneID(run.Channel), &in)
 }
 
 // flush sends on what has passed.
@@ -106,6 +98,7 @@ func (o *outlet) flush() {
 	for _, packed := range passed.Crossings {
 		for in := range model.Inputs(packed) {
 			o.crossings.Add(in)
+			o.shortcuts.Count(in.Cell.Lane())
 		}
 	}
 	o.crossings.Flush()

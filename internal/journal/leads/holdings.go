@@ -13,20 +13,13 @@ const weighsOne = 5e6
 type Holdings struct {
 	// Cores are the node's. With none, its leads are not spread.
 	Cores int
-	// Pretended, which only the simulator sets, adds to a lane's bytes a second.
-	Pretended func(model.LaneID) int
 
 	mu      sync.Mutex
 	weights []float64 // by lane
 }
 
 // Weight is what leading a lane of that many bytes a second asks of a node.
-func (h *Holdings) Weight(lane model.LaneID, bytesPerS int) float64 {
-	if h.Pretended != nil {
-		bytesPerS += h.Pretended(lane)
-	}
-	return 1 + float64(bytesPerS)/weighsOne
-}
+func Weight(bytesPerS int) float64 { return 1 + float64(bytesPerS)/weighsOne }
 
 // Hold notes a lane's weight, which is 0 unless the node leads it.
 func (h *Holdings) Hold(lane model.LaneID, weight float64) {

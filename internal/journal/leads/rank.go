@@ -50,7 +50,7 @@ type Table struct {
 	Leader Replica
 	// Others keep up with it, so that each could take over at once. The first of equals is chosen.
 	Others []Replica
-	// Weight is the lane's own, as [Holdings.Weight] gives it.
+	// Weight is the lane's own, as [Weight] gives it.
 	Weight float64
 	// Load is as much of the leader's delay as would move with the lead.
 	Load time.Duration

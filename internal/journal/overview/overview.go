@@ -41,6 +41,7 @@ func Add(status *reprisev1.GetClusterResponse) {
 	for _, lane := range s.Lanes {
 		s.Warnings = append(s.Warnings, reshape.SlowWorkers(lane)...)
 	}
+	s.warnOfStorage()
 	s.Causes = s.causes()
 }
 

@@ -79,7 +79,7 @@ func sumsOf(lane model.LaneID, encoded stored.Bytes) (sums Sums, err error) {
 		return sums, err
 	}
 	for in, err := range Crossings(outbox) {
-		if err != nil || in.Check != model.Checksum(in.Body) {
+		if err != nil || in.Followed || in.Check != model.Checksum(in.Body) {
 			return sums, model.ErrMalformed
 		}
 		sums.Outbox += Term(in)

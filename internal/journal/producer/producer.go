@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 	"github.com/reprise-grid/reprise/internal/platform/stages"
 )
 
@@ -38,6 +39,12 @@ const (
 	maxResend = 600 * time.Millisecond
 	// refreshAfter without an answer, the lane may have moved to other nodes.
 	refreshAfter = time.Second
+)
+
+var (
+	probeWaits = backoff.Waits[time.Duration]{First: minResend, Most: maxResend}
+	// repeatWaits lie between repeats of refused offers, and between guesses at who leads.
+	repeatWaits = backoff.Waits[time.Duration]{First: tickEvery, Most: minResend}
 )
 
 // Producer is embedded in an actor, which calls Receive and Flush from its own.
@@ -83,7 +90,7 @@ type stream struct {
 
 	spacing actor.Spacing
 
-	gap, progressAt, probeAt, backoff time.Duration
+	gap, progressAt, probeAt, probeWait time.Duration
 }
 
 type offer struct {
@@ -178,7 +185,7 @@ func (p *Producer) stream(lane model.LaneID) *stream {
 		p.streams = append(p.streams, nil)
 	}
 	if p.streams[lane] == nil {
-		p.streams[lane] = &stream{gap: firstGap, backoff: minResend}
+		p.streams[lane] = &stream{gap: firstGap, probeWait: minResend}
 	}
 	return p.streams[lane]
 }
@@ -231,7 +238,7 @@ func (p *Producer) send(lane model.LaneID, s *stream) {
 	}
 	s.turnTo(p.reign(lane), p.env.Uptime())
 	if s.inFlight == 0 {
-		s.probeAt, s.probes, s.refused = p.env.Uptime()+s.backoff, s.probes[:0], false
+		s.probeAt, s.probes, s.refused = p.env.Uptime()+s.probeWait, s.probes[:0], false
 	}
 	for ; s.inFlight < len(s.offers); s.inFlight++ {
 		switch o := &s.offers[s.inFlight]; {
@@ -257,14 +264,12 @@ func (s *stream) turnTo(next reign, now time.Duration) {
 	if next == s.target || !confirmed && now < s.guessAt {
 		return
 	}
-	s.target, s.backoff, s.repeatAt, s.repeatWait = next, minResend, 0, 0
+	s.target, s.probeWait, s.repeatAt, s.repeatWait = next, minResend, 0, 0
 	s.goBack()
 	s.newLeader = confirmed || s.guessWait == 0
-	s.guessWait = longer(s.guessWait)
+	s.guessWait = repeatWaits.After(s.guessWait)
 	s.guessAt = now + s.guessWait
 }
-
-func longer(wait time.Duration) time.Duration { return min(max(2*wait, tickEvery), minResend) }
 
 func (s *stream) flyingBytes() (bytes int) {
 	for _, o := range s.offers[:s.inFlight] {
@@ -292,7 +297,7 @@ func (p *Producer) answered(lane model.LaneID, s *stream, reply *meshpb.OfferRep
 		s.gap = cmp.Or(time.Duration(reply.Gap), firstGap)
 		if at == 0 {
 			// Offers behind one that the lane has just saved are not lost, and repeats would lengthen its queue.
-			s.backoff, s.probeAt, s.repeatWait = minResend, s.progressAt+minResend, 0
+			s.probeWait, s.probeAt, s.repeatWait = minResend, s.progressAt+minResend, 0
 			s.guessAt, s.guessWait = 0, 0
 		}
 		if o.request != nil {
@@ -354,11 +359,11 @@ func (p *Producer) checkStalls() {
 			p.Refresh()
 		}
 		if s.refused && now >= s.repeatAt {
-			s.repeatWait = longer(s.repeatWait)
+			s.repeatWait = repeatWaits.After(s.repeatWait)
 			s.repeatAt = now + s.repeatWait
 			s.goBack()
 		} else if now >= s.probeAt {
-			s.backoff = min(2*s.backoff, maxResend)
+			s.probeWait = probeWaits.After(s.probeWait)
 			p.probe(model.LaneID(lane), s)
 		}
 	}
@@ -372,6 +377,6 @@ func (p *Producer) probe(lane model.LaneID, s *stream) {
 	}
 	p.lastID++
 	s.probes = append(s.probes[max(0, len(s.probes)-maxOffers):], p.lastID)
-	s.probeAt = p.env.Uptime() + s.backoff
+	s.probeAt = p.env.Uptime() + s.probeWait
 	p.Send(lane, &meshpb.Offer{Id: p.lastID})
 }

@@ -59,11 +59,11 @@ type progress struct {
 	fastestTrip time.Duration
 }
 
-// Feeders returns the followers that should feed workers in a leader's place: in a heavy lane, those that are taking its entries directly.
+// Feeders returns the followers that can feed workers in a leader's place: those that are taking its entries directly.
 func (g *Group) Feeders() (nodes []model.NodeID) {
 	c := &g.lead.couriers
 	for _, f := range c.followers {
-		if g.Heavy() && c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor && !leads.Worse(f.ackCost()-sluggish, g.commitCost(g.following)) {
+		if c.direct(f) && f.movedAt != 0 && g.now < f.movedAt+doubtFor && !leads.Worse(f.ackCost()-sluggish, g.commitCost(g.following)) {
 			nodes = append(nodes, f.node)
 		}
 	}

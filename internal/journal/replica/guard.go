@@ -258,7 +258,7 @@ func (g *Group) Waiting() string {
 			if short != "" {
 				return short
 			}
-			advice = startOrDeclare(slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.unheard, outsiders)))))
+			advice = g.startOrDeclare(slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.unheard, outsiders)))))
 		}
 		return fmt.Sprintf("waiting to hear from %s, to rule out a stale disk; %s", names(c.unheard), advice)
 	}

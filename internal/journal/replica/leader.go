@@ -29,6 +29,7 @@ const (
 type leadership struct {
 	since       time.Duration
 	established bool // an entry of this term is applied
+	resting     bool
 	pulsing     bool // the lane was busy at the last heartbeat
 
 	pending      []proposal
@@ -69,7 +70,9 @@ type proposal struct {
 func (l *leadership) propose(index uint64, bytes int) {
 	l.pending = append(l.pending, proposal{index, bytes})
 	l.pendingBytes += bytes
-	l.proposals++
+	if !l.resting {
+		l.proposals++
+	}
 }
 
 func (l *leadership) applied(index uint64) {
@@ -100,7 +103,7 @@ func (g *Group) Peers() (peers []Peer) {
 			view.Healthy = g.config.Log.Writable()
 		} else {
 			p := g.peer(view.Node)
-			view.Healthy = g.following(p) && p.proven && !p.full && pr.State == tracker.StateReplicate
+			view.Healthy = g.following(p) && !p.leaderless && p.proven && !p.full && pr.State == tracker.StateReplicate
 		}
 		peers = append(peers, view)
 	})
@@ -180,6 +183,9 @@ func (g *Group) stepDown(reason string) {
 	g.command(raftpb.MsgCheckQuorum)
 	g.command(raftpb.MsgCheckQuorum)
 }
+
+// SetResting says that no route waits for this leader's proposals, which then do not make the lane busy.
+func (g *Group) SetResting(resting bool) { g.lead.resting = resting }
 
 // Resign ends this leader's term at once, even if it is the only voter.
 func (g *Group) Resign() { g.raiseTerm(g.term + 1) }

@@ -19,12 +19,18 @@ import (
 // restarts or hears from the node, and is ignored for one that it has just heard.
 func (g *Group) DeclareLost(nodes []model.NodeID) {
 	for _, node := range nodes {
-		if p := g.peer(node); node != g.self && !p.lost && (p.run == 0 || g.env.Uptime()-p.heardAt > absentAfter) {
+		if p := g.peer(node); node != g.self && !p.lost && g.mayBeGone(node) {
 			p.lost = true
 			g.beginCensus()
 			g.logger.Warn("an operator says that this node is gone for good", "lost", node)
 		}
 	}
+}
+
+// mayBeGone is false for a node that this replica has just heard.
+func (g *Group) mayBeGone(node model.NodeID) bool {
+	p := g.peer(node)
+	return p.run == 0 || g.env.Uptime()-p.heardAt > absentAfter
 }
 
 func (g *Group) isLost(node model.NodeID) bool {
@@ -63,10 +69,17 @@ func (g *Group) workersThatRan() int {
 	return int(cmp.Or(byWorkers, byAny).GetWorkers())
 }
 
-// startOrDeclare says what to do about nodes that are waited for.
-func startOrDeclare(nodes []model.NodeID) string {
-	return fmt.Sprintf("start what is down, or if it is gone for good, run `reprise cluster lost %s`",
-		strings.Join(convert(nodes, model.NodeID.String), " "))
+// LostCommand is part of what Stuck says if it would help.
+const LostCommand = "reprise cluster lost"
+
+// startOrDeclare says what to do about nodes that are waited for. A census that has just begun again waits for live ones too.
+func (g *Group) startOrDeclare(nodes []model.NodeID) string {
+	silent := slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !g.mayBeGone(node) })
+	if len(silent) == 0 {
+		return "start what is down"
+	}
+	return fmt.Sprintf("start what is down, or if it is gone for good, run `%s %s`", LostCommand,
+		strings.Join(convert(silent, model.NodeID.String), " "))
 }
 
 // Stuck says what an operator must do before the lane can have a leader. It is empty if this replica knows of nothing.
@@ -92,7 +105,7 @@ func (g *Group) Stuck() string {
 	if a := g.absence.known; a.GetStage() == journalpb.Absence_STAGE_ENDING && g.now > g.absence.movedAt+absentAfter {
 		advice := "start what is down"
 		if spared {
-			advice = startOrDeclare(silent)
+			advice = g.startOrDeclare(silent)
 		}
 		return fmt.Sprintf("%s can take part again once every other replica has answered, or two of %s; %s",
 			names(convert(a.Absent, nodeID)), names(convert(a.Witnesses, nodeID)), advice)
@@ -100,5 +113,5 @@ func (g *Group) Stuck() string {
 	if !spared || len(starting) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s must hear from %s after a restart, to rule out a stale disk; %s", names(starting), names(silent), startOrDeclare(silent))
+	return fmt.Sprintf("%s must hear from %s after a restart, to rule out a stale disk; %s", names(starting), names(silent), g.startOrDeclare(silent))
 }

@@ -115,3 +115,20 @@ func TestAWordOfALossAwaitsNoWorkerThatWasRemoved(t *testing.T) {
 		c.needsWordOfLoss(among(node(3)), nodes(2)...)
 	}
 }
+
+// A node that starts again makes the others set aside all answers so far, those of the live nodes too.
+func TestNoLossOfALiveNodeIsAdvisedWhileACensusBeginsAgain(t *testing.T) {
+	t.Parallel()
+	c := warm(t, 1, 5, withWorkers)
+	c.cutPower()
+	c.start(slices.Concat(nodes(4), c.witnesses)...)
+	c.refuses(node(1), "`reprise cluster lost journal-5`")
+	c.sim.Node(node(4)).Crash()
+	c.start(node(4))
+	for range 5000 {
+		c.sim.Run(10 * time.Microsecond)
+		if _, named, ok := strings.Cut(c.host(node(1), 0).Stuck(), "`reprise cluster lost "); ok && named != "journal-5`" {
+			t.Fatalf("it advises the loss of %s", named)
+		}
+	}
+}

@@ -13,6 +13,7 @@ type modelLane struct {
 	before, after     int
 	absent, witnesses int
 	stuck             bool // any replica may leave a term in memory only
+	outside           bool // the decision is a commit that another lane's leader counts, by the voters' SavedLog
 	flaw              flaw
 }
 
@@ -40,6 +41,9 @@ const (
 	oneWitnessEnds           flaw = "one witness can end an absence"
 	believesRestartedWitness flaw = "a witness that has restarted is believed"
 	asksOneWitnessTooFew     flaw = "the census does without two witnesses"
+	wordsNameNoRuns          flaw = "a voter's word names no runs"
+	believesAnyRun           flaw = "a word names a run that has answered no probe"
+	namesTheAbsent           flaw = "a word names the run of an absent voter"
 )
 
 const ( // how far a change of voters has got
@@ -69,6 +73,7 @@ type modelReplica struct {
 	promised, hasChange bool
 	leftTerm            bool // the census has had it leave the decision's term
 	unsaved             bool // but only in memory
+	sawRun              bool // it has answered the census, and so no longer names the run that gave the asker's word
 
 	report uint8
 	news   bool // its run has ended during the attempt, before it was heard
@@ -77,7 +82,7 @@ type modelReplica struct {
 // rank orders replicas by their whole state.
 func (r modelReplica) rank() int {
 	rank := int(r.report)
-	for _, flag := range [...]bool{r.absent, r.moves, r.asks, r.stale, r.gone, r.collects, r.promised, r.hasChange, r.leftTerm, r.unsaved, r.news} {
+	for _, flag := range [...]bool{r.absent, r.moves, r.asks, r.stale, r.gone, r.collects, r.promised, r.hasChange, r.leftTerm, r.unsaved, r.sawRun, r.news} {
 		if rank <<= 1; flag {
 			rank++
 		}
@@ -103,6 +108,8 @@ type world struct {
 	// majorityLeft says that a majority had left the term at one moment, which other censuses then find.
 	majorityLeft       bool
 	changedInLaterTerm bool
+	// omitsAbsent says that some word names no run for the absent voters.
+	omitsAbsent bool
 
 	// The census. One that ends without the decision in its floor is blind.
 	asking, blind bool
@@ -163,7 +170,7 @@ func quorumOf(voters uint) int { return bits.OnesCount(voters)/2 + 1 }
 
 // beginnings has the one that moves be absent, or not.
 func (l *modelLane) beginnings(next func(world)) {
-	for _, election := range []bool{false, true} {
+	for _, election := range []bool{false, !l.outside} {
 		for _, mover := range []int{0, l.size() - 1} {
 			w := world{election: election}
 			w.replicas[mover].moves = l.before != l.after
@@ -189,6 +196,10 @@ func (l *modelLane) steps(w world, next func(world)) {
 		if w.asking && r.report == noReport {
 			l.hear(w, i, next)
 		}
+		if n := w; l.flaw == believesAnyRun { // A late message of the earlier run has come.
+			n.replicas[i].sawRun = false
+			next(n)
+		}
 	}
 	if w.asking {
 		l.ask(w, next)
@@ -208,8 +219,13 @@ func (l *modelLane) decide(w world, i int, next func(world)) {
 	if w.counted {
 		return
 	}
+	// The leader's append may come after its run has ended.
+	if n := w; l.outside && w.begun && !r.leftTerm && !r.sawRun && !r.stale {
+		n.replicas[i].promised, n.omitsAbsent = true, w.omitsAbsent || w.shunning() && !r.absent && l.flaw != namesTheAbsent
+		next(n)
+	}
 	for _, k := range w.replicas {
-		if n := w; k.collects && !r.leftTerm && (k.absent == r.absent || !w.shunning()) {
+		if n := w; !l.outside && k.collects && !r.leftTerm && (k.absent == r.absent || !w.shunning()) {
 			n.replicas[i].promised = true
 			next(n)
 		}
@@ -217,13 +233,13 @@ func (l *modelLane) decide(w world, i int, next func(world)) {
 	for _, changed := range [...]bool{w.change == sequelCommitted, w.change > unchanged} {
 		n, voters := w, l.voters(&w, changed)
 		n.replicas[i].hasChange = r.hasChange || changed
-		switch promises := voters & l.those(&w, func(r modelReplica) bool { return r.promised }); {
+		switch promises := voters & l.those(&w, func(r modelReplica) bool { return r.promised && (!r.absent || !w.omitsAbsent) }); {
 		case voters&(1<<i) == 0 || r.absent && w.absence == absenceSettled: // which lacks the entry that settled it
 		case changed && w.changedInLaterTerm: // of which it would learn only by leaving its own
 		case !w.begun && !r.stale:
 			n.begun, n.replicas[i].collects = true, true
 			next(n)
-		case r.collects && bits.OnesCount(promises) >= quorumOf(voters):
+		case (r.collects || l.outside) && bits.OnesCount(promises) >= quorumOf(voters):
 			// Leaving the term now prevents nothing, so all have done it before any attempt that is yet to begin.
 			n.counted, n.majorityLeft, n.changedInLaterTerm = true, true, false
 			for j, r := range n.replicas[:l.size()] {
@@ -261,7 +277,7 @@ func (l *modelLane) minorityIsStale(w *world) bool {
 // endRun has a replica recover, restart with its own disk or an earlier one, or be lost for good. A minority at most is stale or lost.
 func (l *modelLane) endRun(w world, i int, next func(world)) {
 	r := &w.replicas[i]
-	if w.blind || r.collects && !w.counted {
+	if w.blind || r.collects && !w.counted && !l.outside {
 		return
 	}
 	if n := w; r.stale {
@@ -294,6 +310,7 @@ func (l *modelLane) hear(w world, i int, next func(world)) {
 	joins := r.moves && l.after > l.before && !w.knowsSequel
 	left := r.moves && l.after < l.before && r.hasChange && l.flaw == ignoresLeaversLog
 	w.sawTerm = w.sawTerm || !r.gone && !r.leftTerm && !w.election && l.deposes()
+	r.sawRun = l.outside && l.flaw != wordsNameNoRuns
 	switch w.underWay = true; {
 	case r.gone:
 		r.report = declaredLost
@@ -414,6 +431,8 @@ func (l *modelLane) changeVoters(w world, next func(world)) {
 func (l *modelLane) beginAbsence(w world, next func(world)) {
 	// The entry that settles it outdates a decision that an absent voter has a part in, unless that has been counted.
 	outdated := !w.counted && l.those(&w, func(r modelReplica) bool { return r.absent && (r.promised || r.collects) }) != 0
+	// Where others count, the entry also decides the fate of one whose leader's run has ended.
+	outdated = outdated || l.outside && w.begun && !w.counted
 	switch w.absence++; {
 	case w.absence == absenceOpen:
 		w.absentAfterChange = w.change > unchanged

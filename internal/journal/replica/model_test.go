@@ -11,7 +11,8 @@ import (
 
 // This searches every state of a model of the guard (model_steps_test.go).
 
-// Lets leaders be deposed in the largest cases too. Off, as that takes six minutes: set it after a change to the census (journal/even-lanes.md).
+// Lets leaders be deposed, and other lanes count, in the largest cases too. Off, as that takes ten minutes: set it after a change to the census
+// (journal/even-lanes.md) or to SavedLog (journal/shortcuts.md).
 var wholeModel = flag.Bool("whole-model", false, "search the guard's model without shortcuts")
 
 func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
@@ -39,16 +40,22 @@ func TestTheGuardsModelForgetsNoPromise(t *testing.T) {
 		"three grow, with one absent":      {before: 3, after: 4, absent: 1, witnesses: 2},
 		"four shrink, with one absent":     {before: 4, after: 3, absent: 1, witnesses: 2},
 	} {
-		t.Run(name, func(t *testing.T) {
-			if testing.Short() && lane.before+lane.after == 11 {
-				t.Skip("it has millions of states")
+		for _, lane.outside = range []bool{false, true} {
+			lane := lane
+			if large := lane.size() > 4 && (lane.before != lane.after || lane.absent > 0) || lane.before != lane.after && lane.absent > 0; large && lane.outside && !*wholeModel {
+				continue
 			}
-			t.Parallel()
-			states, broken := lane.search()
-			if t.Logf("%d states", states); broken != nil {
-				t.Fatalf("a replica takes part without a promise that was counted:\n%+v", *broken)
-			}
-		})
+			t.Run(fmt.Sprintf("%s, counted outside: %t", name, lane.outside), func(t *testing.T) {
+				if testing.Short() && lane.before+lane.after == 11 {
+					t.Skip("it has millions of states")
+				}
+				t.Parallel()
+				states, broken := lane.search()
+				if t.Logf("%d states", states); broken != nil {
+					t.Fatalf("a replica takes part without a promise that was counted:\n%+v", *broken)
+				}
+			})
+		}
 	}
 }
 
@@ -79,6 +86,10 @@ func TestTheGuardsModelNeedsEachRule(t *testing.T) {
 		{flaw: oneWitnessEnds, before: 3, after: 3, absent: 1, witnesses: 3},
 		{flaw: believesRestartedWitness, before: 3, after: 3, absent: 1, witnesses: 3},
 		{flaw: asksOneWitnessTooFew, before: 3, after: 3, absent: 1, witnesses: 3},
+		{flaw: wordsNameNoRuns, before: 3, after: 3, outside: true},
+		{flaw: wordsNameNoRuns, before: 5, after: 5, outside: true},
+		{flaw: believesAnyRun, before: 3, after: 3, outside: true},
+		{flaw: namesTheAbsent, before: 3, after: 3, absent: 1, witnesses: 3, outside: true},
 	} {
 		t.Run(fmt.Sprintf("%s, from %d to %d", lane.flaw, lane.before, lane.after), func(t *testing.T) {
 			t.Parallel()

@@ -48,6 +48,7 @@ type peer struct {
 
 	// Kept by a leader.
 	followedAt time.Duration // when it last sent anything through Raft
+	leaderless bool          // that was a request for a pre-vote, so it may not hear this leader
 	snapshotAt time.Duration
 	spokenAt   time.Duration   // when it was last sent anything
 	toldCommit uint64          // by the last append
@@ -227,7 +228,7 @@ func (g *Group) receiveRaft(p *peer, envelope *meshpb.ReplicaMessage) {
 		return
 	}
 	m := receivedMessage(p.node, g.self, wire)
-	p.followedAt = g.now
+	p.followedAt, p.leaderless = g.now, m.GetType() == raftpb.MsgPreVote
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > g.last.index {

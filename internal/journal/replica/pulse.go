@@ -48,7 +48,7 @@ func (g *Group) withholds(p *peer, m *raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgApp {
 		return false
 	}
-	if p.news = nil; len(m.GetEntries()) == 0 && m.GetCommit() > p.toldCommit && g.lead.pulsing && g.config.Lane != model.ControlLane {
+	if p.news = nil; len(m.GetEntries()) == 0 && m.GetCommit() > p.toldCommit && (g.lead.pulsing || g.lead.resting) && g.config.Lane != model.ControlLane {
 		p.news = m
 	}
 	p.toldCommit = m.GetCommit()

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -15,6 +17,8 @@ const (
 	drainRounds = 3
 	// maxHeldResponses bounds what waits behind a stalled write. Further ones only repeat these.
 	maxHeldResponses = 64
+	// An append with joinedEntries takes no more.
+	joinedEntries = 64
 )
 
 // writes tracks what has been sent to the log's writer.
@@ -22,6 +26,7 @@ type writes struct {
 	state wal.State // the newest, whose commit index is saved only along with other changes
 	queue []pendingWrite
 	took  gauge
+	saved position // the last entry that this run has made durable
 }
 
 type pendingWrite struct {
@@ -39,6 +44,9 @@ func (g *Group) drain() {
 		g.store.applying = true
 		ready := g.node.Ready()
 		g.store.applying = false
+		if g.config.Lane != model.ControlLane { // That has about one entry at a time.
+			ready.Messages = joinAppends(ready.Messages)
+		}
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
@@ -57,6 +65,37 @@ func (g *Group) drain() {
 			p.justRestarted = false
 		}
 	}
+}
+
+// joinAppends makes one message of the appends to a peer that follow each other, so that they take one write and one answer there.
+func joinAppends(all []*raftpb.Message) []*raftpb.Message {
+	joined := all[:0:0]
+	for _, m := range all {
+		at := len(joined) - 1
+		for at >= 0 && joined[at].GetTo() != m.GetTo() {
+			at--
+		}
+		if at < 0 || !continues(joined[at], m) {
+			joined = append(joined, m)
+			continue
+		}
+		joined[at].Entries, joined[at].Commit = append(slices.Clip(joined[at].Entries), m.Entries...), m.Commit
+	}
+	return joined
+}
+
+func continues(first, next *raftpb.Message) bool {
+	if first.GetType() != raftpb.MsgApp || next.GetType() != raftpb.MsgApp || first.GetTerm() != next.GetTerm() ||
+		next.GetIndex() != first.GetIndex()+uint64(len(first.Entries)) {
+		return false
+	}
+	bytes := 0
+	for _, m := range [...]*raftpb.Message{first, next} {
+		for _, e := range m.Entries {
+			bytes += len(e.Data)
+		}
+	}
+	return bytes <= messageBytes && len(first.Entries) < joinedEntries
 }
 
 // save passes on one of Raft's requests to its storage.
@@ -111,7 +150,8 @@ func (g *Group) written(w *wal.Write) {
 	g.noteTerm(&g.guard.deposition.savedTerm, w.State.Term)
 	g.respond(done.responses)
 	if n := len(w.Entries); n > 0 && w.Entries[n-1].Term == g.term {
-		g.tellHeld(w.Entries[n-1].Index)
+		g.writes.saved = position{g.term, w.Entries[n-1].Index}
+		g.tellHeld(g.writes.saved.index)
 	}
 	if s := w.Snapshot; s != nil {
 		g.store.first = max(g.store.first, s.Index+1)

@@ -132,7 +132,7 @@ func (g *Group) table() leads.Table {
 	}
 	own := g.ownStanding(g.following)
 	// Both a round trip and the news of a write wait in the backlog, which is measured late.
-	t := leads.Table{Leader: row(g.self, own), Weight: g.config.Holdings.Weight(g.config.Lane, g.weight.bytesPerS), Load: 3 * g.work.backlog.worst()}
+	t := leads.Table{Leader: row(g.self, own), Weight: leads.Weight(g.weight.bytesPerS), Load: 3 * g.work.backlog.worst()}
 	t.Leader.Unwanted = g.lead.mayLeave && !g.isWanted(g.self)
 	keepingUp, voters := g.keepingUp(), without(g.members, g.self).GetVoters()
 	for i := range voters {

@@ -44,6 +44,28 @@ func TestLeadsThatHavePiledUpAreSpreadAndThenStay(t *testing.T) {
 	})
 }
 
+func TestTwoHeavyLanesDoNotKeepOneLeader(t *testing.T) {
+	t.Parallel()
+	for _, bytesPerS := range []int{0, 20 << 20} {
+		c := newCluster(t, 1, 3, 5, withCores(1, 1, 1), func(c *cluster) {
+			c.pace, c.started = 100*ms, func(g *Group) { g.SetPreferred(node(int(g.config.Lane)%3 + 1)) }
+		})
+		if c.sim.Run(2 * time.Second); c.leader(1).self != c.leader(4).self {
+			t.Fatal("the two lanes began with different leaders")
+		}
+		for range 50 {
+			for _, hosts := range c.hosts {
+				hosts[1].weight.add(hosts[1].now, bytesPerS/10)
+				hosts[4].weight.add(hosts[4].now, bytesPerS/10)
+			}
+			c.sim.Run(100 * ms)
+		}
+		if parted := c.leader(1).self != c.leader(4).self; parted != (bytesPerS > 0) {
+			t.Errorf("at %d bytes a second, their leaders differ: %t", bytesPerS, parted)
+		}
+	}
+}
+
 func TestALeadGoesToASmallMachineOnlyWhileItMust(t *testing.T) {
 	t.Parallel()
 	c := warm(t, 1, 3, preferFirst, withCores(8, 2, 2))

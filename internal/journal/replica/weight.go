@@ -46,5 +46,14 @@ func (g *Group) UseCouriers(bytesPerS int) { g.weight.couriers.bytesPerS = bytes
 // SetHeavy says from how many bytes a second the lane is heavy. 0 is never.
 func (g *Group) SetHeavy(bytesPerS int) { g.weight.heavy.bytesPerS = bytesPerS }
 
+// SparesLink reports whether the lane can become heavy, which on one machine it cannot.
+func (g *Group) SparesLink() bool { return g.weight.heavy.bytesPerS > 0 }
+
 // Heavy reports whether this replica leads a heavy lane.
 func (g *Group) Heavy() bool { return g.weight.heavy.passed && g.now < g.lead.busyUntil }
+
+// BytesPerS returns the lane's rate of late.
+func (g *Group) BytesPerS() int { return g.weight.bytesPerS }
+
+// Addressees returns to how many followers a leader sends each entry.
+func (g *Group) Addressees() int { return len(g.members.GetVoters()) - 1 - len(g.lead.couriers.pairs) }

@@ -241,7 +241,7 @@ func (g *Group) doubt(c census) string {
 	outsiders, few := g.outsiders(c), len(c.members.GetVoters()) < selfReliant
 	switch hasWorkers := slices.ContainsFunc(g.roll.witnesses, func(node model.NodeID) bool { return node.Role() == model.Worker }); {
 	case len(outsiders) > 0:
-		return fmt.Sprintf("waiting to hear from %s, in case the lane has grown since this disk's time; %s", names(outsiders), startOrDeclare(outsiders))
+		return fmt.Sprintf("waiting to hear from %s, in case the lane has grown since this disk's time; %s", names(outsiders), g.startOrDeclare(outsiders))
 	case !hasWorkers:
 	case c.gone > 0 && !c.excused || slices.ContainsFunc(g.nonVoters(c.members), g.isLost):
 		return g.doubtLoss()

@@ -16,6 +16,8 @@ const (
 	spareBytes = 512 << 10
 	// A listener hears from a leader every liveEvery, at every other tick, also if nothing has changed.
 	liveEvery = 190 * time.Millisecond
+	// A quiet gateway hears from it at every quietTicks, and does not answer.
+	quietTicks = 20
 )
 
 // feed sends one log to one listener. It repeats nothing because time has passed, which would burden a link that is only slow.
@@ -25,9 +27,12 @@ type feed struct {
 	// So many batches have been sent, and taken. round counts the returns to a hole.
 	sent, taken, round uint64
 	// through is the epoch that the listener has confirmed.
-	through  model.Epoch
-	spare    int
+	through model.Epoch
+	spare   int
+	// unsent is about the bytes that have passed since the last message.
+	unsent   int
 	probedAt time.Duration
+	ticks    int
 	// awaited says that somebody waits for a reply that has not been sent.
 	awaited bool
 	// behind says that more is to be sent at the next answer.
@@ -42,12 +47,19 @@ func (f *feed) log() *log {
 }
 
 func (f *feed) tick(env actor.Env) {
-	if f.spare = spareBytes; f.taken < f.log().end() || f.through < f.reign.Through || env.Uptime()-f.probedAt >= liveEvery {
+	f.spare, f.ticks = spareBytes, f.ticks+1
+	if f.listener.quiet {
+		// Few enough replies are kept back for one message to bring them, when a client comes.
+		if f.ticks%quietTicks == 0 || f.unsent >= spareBytes/2 {
+			f.send(env, false)
+		}
+	} else if f.taken < f.log().end() || f.through < f.reign.Through || env.Uptime()-f.probedAt >= liveEvery {
 		f.send(env, true)
 	}
 }
 
 func (f *feed) send(env actor.Env, probe bool) {
+	f.unsent = 0
 	for n := 1; ; n++ {
 		m := f.next()
 		done := f.sent == f.log().end()

@@ -75,6 +75,8 @@ type listener struct {
 	heardAt time.Duration
 	// awaits has the addresses whose replies a gateway gets at once. It gets the others at the next tick.
 	awaits map[uint64]bool
+	// quiet is as in a Listen.
+	quiet bool
 }
 
 // agent returns 0 for a gateway.
@@ -150,6 +152,9 @@ func (of *reign) add(replies [][]byte, now time.Duration) {
 			of.toSessions.add(0, packed, reply.Epoch, now)
 		}
 		for _, f := range of.feeds {
+			if agent == 0 {
+				f.unsent += len(packed)
+			}
 			f.awaited = f.awaited || f.listener.addr.Node == agent || agent == 0 && f.listener.awaits[model.Mailbox(reply.Address)]
 		}
 	}
@@ -170,14 +175,15 @@ func (r *Relay) listen(from actor.Addr, m *meshpb.Listen) {
 	if l.heardAt = r.env.Uptime(); l.agent() != 0 {
 		return
 	}
-	if !m.More {
+	woken := l.quiet && !m.Quiet
+	if l.quiet = m.Quiet; !m.More {
 		clear(l.awaits)
 	}
 	for _, address := range m.Addresses {
 		l.awaits[address] = true
 	}
 	for _, of := range r.reigns {
-		if f := of.feeds[at]; m.More && f.sent < f.log().end() {
+		if f := of.feeds[at]; woken || m.More && f.sent < f.log().end() {
 			f.awaited = true
 		}
 	}
@@ -200,7 +206,7 @@ func (r *Relay) tick(leader actor.Addr, of *reign) {
 		if f.listener.agent() != 0 {
 			grace = agentGrace
 		}
-		if f.tick(r.env); now-f.listener.heardAt < grace {
+		if f.tick(r.env); now-f.listener.heardAt < grace && !f.listener.quiet {
 			delivered = min(delivered, max(f.through, of.throughAt(now-grace)))
 		}
 	}

@@ -37,7 +37,9 @@ type scenario struct {
 	mail             []func()
 	// While cut, all messages are lost. While stormy, some are lost, repeated and overtaken.
 	cut, stormy bool
-	plant       func(*meshpb.Replies)
+	// quiet is what the listener says of itself.
+	quiet bool
+	plant func(*meshpb.Replies)
 
 	last, gap            model.Epoch
 	notices, sent, whole int
@@ -65,7 +67,7 @@ func (s *scenario) run(d time.Duration) *scenario {
 	for range d / step {
 		s.epoch, s.atRelay.Clock, s.atListener.Clock = s.epoch+1, s.atRelay.Clock+step, s.atRelay.Clock+step
 		s.turnOfRelay()
-		s.cursor.Listen(&journalpb.Topology{Nodes: []*journalpb.JournalNode{{}}}, new(meshpb.Listen))
+		s.cursor.Listen(&journalpb.Topology{Nodes: []*journalpb.JournalNode{{}}}, &meshpb.Listen{Quiet: s.quiet})
 		for _, m := range actortest.Take[any](s.atListener) {
 			s.mail = append(s.mail, func() { s.relay.Receive(s.atListener.Self(), m) })
 		}
@@ -237,5 +239,17 @@ func TestAnAgentGetsOnlyItsOwnRepliesWhateverItAsksFor(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("%v gets the replies to %x", listener, got)
 		}
+	}
+}
+
+func TestAQuietGatewayHearsLittleHoldsNothingBackAndMissesNothing(t *testing.T) {
+	s, messages := newScenario(1, gateway), 0
+	s.quiet, s.plant = true, func(*meshpb.Replies) { messages++ }
+	if s.run(11 * time.Second); messages > 6 || s.delivered+stepsPerTick < s.epoch {
+		t.Errorf("it had %d messages, and replies are delivered through epoch %d of %d", messages, s.delivered, s.epoch)
+	}
+	s.quiet = false
+	if owed := s.epoch; s.run(3*step).last < owed || s.notices > 0 || s.broken != nil {
+		t.Errorf("once woken, it has reply %d of %d, after %d losses: %v", s.last, owed, s.notices, s.broken)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -17,10 +18,12 @@ import (
 const DefaultReplaceAfter = 5 * time.Minute
 
 // Tender decides what a cluster does to its topology without an operator. It drains journal nodes that stay silent, resumes those
-// that return, finishes every drain, and ends stop leases. Each control replica keeps one, so that a new leader need not begin to wait again.
+// that return, finishes every drain, ends stop leases, and adds lanes. Each control replica keeps one, so that a new leader need not begin to wait again.
 type Tender struct {
 	// ReplaceAfter is how long a journal node is silent before its replicas move.
 	ReplaceAfter time.Duration
+	// NeededLanes is how many data lanes the load needs now, or 0.
+	NeededLanes int
 
 	silentFor map[uint32]time.Duration
 }
@@ -40,9 +43,14 @@ func (t *Tender) overdue(topology *journalpb.Topology, id uint32) bool {
 	return t.silentFor[id] >= t.ReplaceAfter && !slices.Contains(topology.Drained, id)
 }
 
+// lacksLanes waits for the end of an upgrade, since a lane cannot be taken back.
+func (t *Tender) lacksLanes(topology *journalpb.Topology) bool {
+	return t.NeededLanes >= len(topology.Lanes) && rules.InForce(topology).GrowsByLoad()
+}
+
 // HasWork reports whether Step may find any. A cluster that is well, or fully repaired, is not surveyed.
 func (t *Tender) HasWork(topology *journalpb.Topology) bool {
-	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
+	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || t.lacksLanes(topology) || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
 		return t.overdue(topology, n.Id) || (n.OwesFiles || slices.Contains(topology.Silent, n.Id)) && t.silentFor[n.Id] == 0 ||
 			slices.Contains(topology.Drained, n.Id) && replicates(topology, n.Id)
 	})
@@ -86,6 +94,9 @@ func (t *Tender) step(p *plan, now model.Time) string {
 	}
 	if repairing && p.spreadAgain() {
 		return "spreading the lanes over the zones, as a silent journal node has returned"
+	}
+	if t.lacksLanes(p.next) && p.awaitAllSettled() && p.addLanes(t.NeededLanes) == nil {
+		return fmt.Sprintf("growing to %d data lanes, which the load needs", t.NeededLanes)
 	}
 	return ""
 }

@@ -289,3 +289,17 @@ func TestDrainedNodesThatAStartMayWaitForAreNoted(t *testing.T) {
 		t.Errorf("it says %q of one, and %q of two", one, two)
 	}
 }
+
+func TestLanesAreAddedWhenTheLoadNeedsThem(t *testing.T) {
+	c := newTended(t, 12)
+	for _, step := range []struct{ needed, want int }{{0, 2}, {2, 2}, {4, 4}, {1, 4}} {
+		c.NeededLanes = step.needed
+		if c.pass(time.Minute); len(c.topology.Lanes)-1 != step.want || c.HasWork(c.topology) {
+			t.Fatalf("a load of %d lanes leaves %d, want %d and no more work", step.needed, len(c.topology.Lanes)-1, step.want)
+		}
+	}
+	c.topology.Semantics, c.NeededLanes = model.Semantics-1, 6
+	if c.HasWork(c.topology) {
+		t.Error("a lane would be added before the upgrade is finalized")
+	}
+}

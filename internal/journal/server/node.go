@@ -6,12 +6,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/journal/replica"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -92,6 +94,14 @@ func (n *Node) Stuck() string {
 		if reason := n.View(id).Stuck(); reason != "" {
 			return fmt.Sprintf("lane %d: %s", id, reason)
 		}
+	}
+	return ""
+}
+
+// AwaitsLost returns the advice for a lane that waits for a node which may be gone for good, or "".
+func (n *Node) AwaitsLost(id model.LaneID) string {
+	if advice := n.View(id).Stuck(); strings.Contains(advice, replica.LostCommand) {
+		return advice
 	}
 	return ""
 }

@@ -50,7 +50,7 @@ type tick struct{}
 func (n *Node) Start(env actor.Env) actor.Actor {
 	hops := &hop.Env{Env: env}
 	s := &supervisor{Node: n, env: hops, relay: replies.NewRelay(hops), departures: map[model.LaneID]departure{}, callers: new(witness.Callers)}
-	s.holdings = &leads.Holdings{Cores: n.cfg.Lanes.Cores, Pretended: n.cfg.Lanes.Pretended}
+	s.holdings = &leads.Holdings{Cores: n.cfg.Lanes.Cores}
 	n.run.Store(env.Rand().Uint64() ^ uint64(env.Now()) | 1)
 	wal.Start(env, n.log)
 	env.Spawn(actor.PortWitness, func(env actor.Env) actor.Actor {
@@ -91,10 +91,8 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 			s.considerLeaving(m)
 		}
 	case *meshpb.NodesLost:
-		for _, id := range s.Lanes() {
-			if from.Node.Role() == model.Journal {
-				s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, m)
-			}
+		if from.Node.Role() == model.Journal {
+			s.passLoss(m)
 		}
 	case laneDropped:
 		s.departures[m.lane] = departure{dropped: true}
@@ -108,6 +106,17 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 		peer := model.NodeID(nodes[s.env.Rand().IntN(len(nodes))].Id)
 		s.env.Send(actor.Addr{Node: peer, Port: actor.PortMain}, &meshpb.GetTopology{})
 		s.env.After(tickEvery, tick{})
+	}
+}
+
+// passLoss tells the lanes, but only once the gateway has kept the act, and sent the word back without it.
+func (s *supervisor) passLoss(word *meshpb.NodesLost) {
+	if word.Act != nil {
+		s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.PortGateway}, word)
+		return
+	}
+	for _, id := range s.Lanes() {
+		s.env.Send(actor.Addr{Node: s.cfg.ID, Port: actor.LanePort(id)}, word)
 	}
 }
 

@@ -31,7 +31,7 @@ var (
 type Options struct {
 	// SegmentBytes is the size at which a segment is left, and so about the most that Open reads: 64 MiB.
 	SegmentBytes int
-	// CacheBytes bounds the newest entries kept in memory, over all lanes: 128 MiB.
+	// CacheBytes bounds the newest entries kept in memory, over all lanes: 32 MiB. Earlier ones are usually in the system's cache.
 	CacheBytes int
 	// ReserveBytes is the free space below which the log stops being Writable: DefaultReserveBytes.
 	// Writes go on into the reserve, so that lanes can still elect, seal and compact.
@@ -41,7 +41,7 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	return Options{
 		SegmentBytes: min(cmp.Or(o.SegmentBytes, 64<<20), 1<<30), // offsets have 32 bits
-		CacheBytes:   cmp.Or(o.CacheBytes, 128<<20),
+		CacheBytes:   cmp.Or(o.CacheBytes, 32<<20),
 		ReserveBytes: cmp.Or(o.ReserveBytes, DefaultReserveBytes),
 	}
 }

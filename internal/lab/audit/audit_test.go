@@ -13,7 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/lab/audit/faults"
 	"github.com/reprise-grid/reprise/internal/lab/audit/judge"
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"

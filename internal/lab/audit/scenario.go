@@ -90,7 +90,8 @@ func Scenarios() []Scenario {
 		{
 			Name: "overload", Size: ordinary, Hold: 2 * time.Second, MemoryMiB: 2048,
 			Stampedes: []trials.Stampede{
-				{For: stampede}, {For: stampede, Fault: "kill:leader"}, {For: stampede, Messages: true}, {For: stampede, Messages: true, Fault: "kill:data-leader"},
+				{For: stampede, Rising: true}, {For: stampede, Rising: true, Fault: "kill:leader"},
+				{For: stampede, Messages: true}, {For: stampede, Messages: true, Fault: "kill:data-leader"},
 			},
 		},
 	}

@@ -23,10 +23,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/lab/bench/check"
 	"github.com/reprise-grid/reprise/internal/lab/bench/load"
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
@@ -312,7 +312,7 @@ func (r *run) judge(ctx context.Context) (*Report, error) {
 	r.countReplayWorkers(last)
 	r.replayGrid(ctx, r.cluster.history())
 	r.say("checking the logs")
-	r.evidence.Progress = r.Progress
+	r.evidence.Progress, r.evidence.Inspect = r.Progress, r.cluster.api.Inspect
 	if r.evidence.Logs, err = r.cluster.spreadLogs(); err != nil {
 		return nil, err
 	}

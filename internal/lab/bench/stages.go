@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/platform/stages"
@@ -17,6 +18,20 @@ type Breakdown struct {
 	// Machines begins with the one that lost the largest share.
 	Machines    []MachineReport `json:"machines"`
 	StolenCores float64         `json:"stolen_cores"`
+	// Peaks has one for each sample, so that a slow second can be traced to a stage and a node.
+	Peaks []Peaks `json:"peaks"`
+}
+
+// Peaks has each stage's longest time in the second before a sample, by the stage's name.
+type Peaks struct {
+	At     time.Time       `json:"at"`
+	Stages map[string]Peak `json:"stages"`
+}
+
+// Peak is a time, and the node that took it.
+type Peak struct {
+	MS   Millis `json:"ms"`
+	Node string `json:"node"`
 }
 
 // StageReport is one stage's times on all nodes.
@@ -24,7 +39,10 @@ type StageReport struct {
 	Name    string `json:"name"`
 	Samples uint64 `json:"samples"`
 	P50MS   Millis `json:"p50_ms"`
+	P90MS   Millis `json:"p90_ms"`
 	P99MS   Millis `json:"p99_ms"`
+	// LongestMS shows a stall of a stage that takes one thing at a time, which is only one sample.
+	LongestMS Millis `json:"longest_ms"`
 	// WorstNode has the highest p99 among those with enough samples for one.
 	WorstNode  string `json:"worst_node,omitempty"`
 	WorstP99MS Millis `json:"worst_node_p99_ms"`
@@ -42,6 +60,7 @@ type MachineReport struct {
 type probes struct {
 	times    map[string]*[stages.Count]stages.Histogram
 	machines map[string]*watchedMachine
+	peaks    []Peaks
 }
 
 type watchedMachine struct {
@@ -50,15 +69,19 @@ type watchedMachine struct {
 }
 
 func newProbes() probes {
-	return probes{map[string]*[stages.Count]stages.Histogram{}, map[string]*watchedMachine{}}
+	return probes{map[string]*[stages.Count]stages.Histogram{}, map[string]*watchedMachine{}, nil}
 }
 
+// begin opens a sample.
+func (p *probes) begin(at time.Time) { p.peaks = append(p.peaks, Peaks{at, map[string]Peak{}}) }
+
 // add takes what a node has done between two of its reports.
-func (p probes) add(before, now *reprisev1.NodeUsage) {
+func (p *probes) add(before, now *reprisev1.NodeUsage) {
 	if p.times[now.Node] == nil {
 		p.times[now.Node] = new([stages.Count]stages.Histogram)
 	}
 	restarted := !now.StartedAt.AsTime().Equal(before.StartedAt.AsTime())
+	peaks := p.peaks[len(p.peaks)-1].Stages
 	for stage := range stages.Count {
 		total, earlier := &p.times[now.Node][stage], timesOf(before, stage)
 		for bucket, n := range timesOf(now, stage) {
@@ -66,6 +89,9 @@ func (p probes) add(before, now *reprisev1.NodeUsage) {
 				n -= min(n, earlier[bucket])
 			}
 			total[bucket] += n
+			if n > 0 && ms(stages.Bound(bucket)) > peaks[stage.String()].MS {
+				peaks[stage.String()] = Peak{ms(stages.Bound(bucket)), now.Node}
+			}
 		}
 	}
 	if now.Machine == nil {
@@ -87,8 +113,9 @@ func timesOf(u *reprisev1.NodeUsage, stage stages.Stage) (h stages.Histogram) {
 	return h
 }
 
-func (p probes) breakdown() (b Breakdown) {
+func (p *probes) breakdown() (b Breakdown) {
 	const enough = 100
+	b.Peaks = p.peaks
 	for stage := range stages.Count {
 		report := StageReport{Name: stage.String()}
 		var all stages.Histogram
@@ -102,6 +129,7 @@ func (p probes) breakdown() (b Breakdown) {
 			}
 		}
 		report.Samples, report.P50MS, report.P99MS = all.Samples(), ms(all.Percentile(0.5)), ms(all.Percentile(0.99))
+		report.P90MS, report.LongestMS = ms(all.Percentile(0.9)), ms(all.Percentile(1))
 		b.Stages = append(b.Stages, report)
 	}
 	for _, m := range p.machines {
@@ -118,9 +146,9 @@ func (p probes) breakdown() (b Breakdown) {
 }
 
 func (b *Breakdown) writeStages(w io.Writer) {
-	fmt.Fprintln(w, "\nSTAGES (ms)\tSAMPLES\tP50\tP99\tWORST NODE'S P99")
+	fmt.Fprintln(w, "\nSTAGES (ms)\tSAMPLES\tP50\tP90\tP99\tLONGEST\tWORST NODE'S P99")
 	for _, s := range b.Stages {
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s %s\n", s.Name, s.Samples, s.P50MS.fine(), s.P99MS.fine(), s.WorstP99MS.fine(), s.WorstNode)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s %s\n", s.Name, s.Samples, s.P50MS.fine(), s.P90MS.fine(), s.P99MS.fine(), s.LongestMS.fine(), s.WorstP99MS.fine(), s.WorstNode)
 	}
 	if fmt.Fprintln(w); len(b.Machines) > 0 {
 		worst := b.Machines[0]

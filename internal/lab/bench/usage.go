@@ -124,6 +124,9 @@ func (m *meter) sample(ctx context.Context) error {
 	own.Node = generator
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.probes != nil {
+		m.probes.begin(time.Now())
+	}
 	for _, now := range append(list.Nodes, own) {
 		n := m.nodes[now.Node]
 		if n == nil {

@@ -12,7 +12,7 @@ import (
 // Both of the probe's bookings are postponed together, so the first has its answer when the second has.
 func TestASessionTakesNoPostponedBookingForAnOutage(t *testing.T) {
 	source := "def main(args):\n    sleep(0.1)\n    began = now()\n    return [is_down('p/0'), now() - began > 2, is_down('p/1')]\n"
-	for _, name := range []string{"session", "flights", "windows", "sweeps"} {
+	for _, name := range []string{"session", "clocks", "flights", "windows", "sweeps"} {
 		text, err := os.ReadFile("../../../python/src/reprise/" + name + ".star")
 		if err != nil {
 			t.Fatal(err)

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/replay/trial"
+	"github.com/reprise-grid/reprise/internal/history/trial"
 )
 
 // wantTrial compares a trial's waits with entries such as "ada:3×20s→10s": so many requests, their mean wait, and what that becomes.

@@ -4,10 +4,13 @@
 package hog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -15,6 +18,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
@@ -27,8 +31,8 @@ const (
 	attempts    = 10
 	repeatAfter = 100 * time.Millisecond
 	attemptTime = 5 * time.Second
-	// These bound the requests under way, and so this process's memory. Those that fall due beyond them are skipped.
-	maxOpen, maxOpenMessages = 8192, 1 << 20
+	// maxOpen bounds the requests under way, and so this process's memory. Those that fall due beyond it are skipped.
+	maxOpen = 8192
 	// RequestMessages are sent in each request. Their tag is its number.
 	RequestMessages = 1000
 
@@ -43,11 +47,15 @@ type Order struct {
 	// PerS jobs or messages fall due each second.
 	PerS  float64
 	Until time.Time
+	// Rising doubles that rate after each second in which nothing was refused, so that it is too much for any cluster.
+	Rising bool
 	// Messages go to Jobs. If there are none, it submits jobs of so many Parts, which end at once.
 	Jobs  []uint64
 	Parts uint32
 	// Again, if set, has each request that succeeded repeated once more, that much later.
 	Again time.Duration
+	// MostOpen, if set, replaces the usual bound on the requests under way.
+	MostOpen int
 }
 
 // RequestID returns that of the nth submission, or the session of the nth request of messages.
@@ -97,29 +105,35 @@ func (o *Order) flood(ctx context.Context) (requests []*Request) {
 	transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 16
 	var nodes []client.API
 	for _, endpoint := range o.Researcher.Endpoints {
-		nodes = append(nodes, reprisev1connect.NewRepriseServiceClient(&http.Client{Transport: transport}, endpoint))
+		nodes = append(nodes, reprisev1connect.NewRepriseServiceClient(sharing{&http.Client{Transport: transport}}, endpoint))
 	}
 	ctx, cancel := context.WithDeadline(ctx, o.Until)
 	defer cancel()
 	var underWay sync.WaitGroup
 	defer underWay.Wait()
-	open := semaphore.NewWeighted(int64(min(maxOpen, maxOpenMessages/o.size())))
-	for began := time.Now(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		for due := int(time.Since(began).Seconds() * o.PerS / float64(o.size())); len(requests) < due; {
+	open := semaphore.NewWeighted(int64(cmp.Or(o.MostOpen, maxOpen)))
+	began, pace := time.Now(), &pace{perS: o.PerS / float64(o.size()), rising: o.Rising}
+	dueSoFar := func() int { return pace.due(min(time.Since(began), o.Until.Sub(began))) }
+	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		for due := dueSoFar(); len(requests) < due; {
 			n, r := len(requests), new(Request)
 			if requests = append(requests, r); open.TryAcquire(1) {
 				underWay.Go(func() {
 					defer open.Release(1)
-					o.insist(ctx, nodes, n, r)
+					o.insist(ctx, nodes, n, r, pace)
 				})
 			}
 		}
+	}
+	// A starved process may not have got to these.
+	for due := dueSoFar(); len(requests) < due; {
+		requests = append(requests, new(Request))
 	}
 	return requests
 }
 
 // insist makes one request's attempts, and awaits them all.
-func (o *Order) insist(ctx context.Context, nodes []client.API, n int, r *Request) {
+func (o *Order) insist(ctx context.Context, nodes []client.API, n int, r *Request, pace *pace) {
 	var (
 		open sync.WaitGroup
 		mu   sync.Mutex
@@ -137,6 +151,9 @@ func (o *Order) insist(ctx context.Context, nodes []client.API, n int, r *Reques
 			ctx, cancel := context.WithTimeout(ctx, attemptTime)
 			defer cancel()
 			job, err := attempt(ctx, node)
+			if refusal(err) {
+				pace.refused.Store(true)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			r.note(job, err, repeat)
@@ -153,10 +170,12 @@ func (o *Order) insist(ctx context.Context, nodes []client.API, n int, r *Reques
 	}
 }
 
+func refusal(err error) bool { return connect.CodeOf(err) == connect.CodeResourceExhausted }
+
 func (r *Request) note(job uint64, err error, repeat bool) {
 	failure, _ := errors.AsType[*connect.Error](err)
 	switch {
-	case connect.CodeOf(err) == connect.CodeResourceExhausted:
+	case refusal(err):
 		if r.Refused++; failure.Meta().Get(client.RetryHeader) == "" {
 			r.Unhinted++
 		}
@@ -194,10 +213,27 @@ func (o *Order) request(n int) attempt {
 	for seq := range uint64(RequestMessages) {
 		req.Messages = append(req.Messages, &reprisev1.ClientMessage{Job: job, Seq: seq + 1, Tag: int64(n), Payload: payload})
 	}
+	body, err := proto.Marshal(req)
 	return func(ctx context.Context, node client.API) (uint64, error) {
-		_, err := node.Send(ctx, authorized(o, req))
+		if err != nil {
+			return 0, err
+		}
+		_, err := node.Send(context.WithValue(ctx, bodyKey{}, body), authorized(o, new(reprisev1.SendRequest)))
 		return job, err
 	}
+}
+
+// sharing sends the body that a call's context has, so that all attempts of a request need only one copy of it.
+type sharing struct{ *http.Client }
+
+type bodyKey struct{}
+
+func (s sharing) Do(req *http.Request) (*http.Response, error) {
+	if body, ok := req.Context().Value(bodyKey{}).([]byte); ok {
+		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+		req.Body, req.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}
+	return s.Client.Do(req)
 }
 
 func authorized[T any](o *Order, message *T) *connect.Request[T] {

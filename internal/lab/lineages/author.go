@@ -110,12 +110,15 @@ func (a *author) chain() {
 	if hashes.Hashes != nil {
 		a.lanes[model.ControlLane].commit(inputOf(model.KindHashes, hashes))
 	}
+	if !a.hastyGrid {
+		a.checkpoint(a.lanes[model.ControlLane])
+	}
 }
 
-// checkpoint saves the first shard's in a pack, and the others' in the log.
+// checkpoint saves the first shard's in a pack, and the others' in the log. The grid's waits for its epoch's hash, as a host's does.
 func (a *author) checkpoint(r *replicas) {
 	t := r.tally
-	if t.due <= t.books.CheckpointEpoch() || t.due > t.books.Verified {
+	if t.due <= t.books.CheckpointEpoch() || t.due > t.books.Verified || r.lane == model.ControlLane && !a.hastyGrid && t.due > t.books.Chained {
 		return
 	}
 	var inputs []model.Input

@@ -43,11 +43,18 @@ func (s *shift) leave(n *node, lane model.LaneID, after, through uint64) {
 	must(n.log.Seed(write))
 }
 
-// recoverFrom accepts a loss, without the archive, of all but what keeps returns of each replica. It is given where the lane's first segment ends, and its log.
-func recoverFrom(t *testing.T, keeps func(lane model.LaneID, replica int, end, last uint64) (after, through uint64)) error {
+// keeping returns what is left of a replica's log. It is given where the lane's first segment ends, and its log.
+type keeping func(lane model.LaneID, replica int, end, last uint64) (after, through uint64)
+
+// recoverFrom accepts a loss of all the rest, without the archive.
+func recoverFrom(t *testing.T, keeps keeping) error {
 	w := newWorld(t.Context(), 1, nil)
 	defer w.release()
 	w.foundSite()
+	return w.recoverFrom(keeps)
+}
+
+func (w *world) recoverFrom(keeps keeping) error {
 	w.archiveAll(func(s *shift) {
 		for _, r := range s.author.lanes {
 			end := got(s.archivers[0].Archive.Summary(s.ctx, r.lane, 0)).End.Index
@@ -134,5 +141,50 @@ func TestAnHeirFindsWhatItsParentTookFromAYoungLineage(t *testing.T) {
 	w.archiveAll(func(*shift) {})
 	for _, l := range w.survey(w.site) {
 		w.audit(w.site, l)
+	}
+}
+
+// shortOfASegment has the data lanes' logs end that many entries before their first segments do, which one control replica has let go.
+func shortOfASegment(short uint64) keeping {
+	return func(lane model.LaneID, replica int, end, last uint64) (uint64, uint64) {
+		if lane != model.ControlLane {
+			return 0, end - short
+		} else if replica == 0 {
+			return end, last
+		}
+		return 0, last
+	}
+}
+
+// The same markers then come again, at the same entries, with other inputs between them.
+func TestAnIndexThatHasMoreThanTheBestLogIsBuiltAgain(t *testing.T) {
+	for short := range uint64(8) {
+		if err := recoverFrom(t, shortOfASegment(short)); err != nil {
+			t.Errorf("%d entries short: %v", short, err)
+		}
+	}
+}
+
+// Hashes were late, so the control lane keeps a seal that no data lane has. The grid of a replica that has let it go could never send its marker.
+func TestAControlReplicaThatHasLetGoOfAMissingMarkerStartsAfresh(t *testing.T) {
+	w := newWorld(t.Context(), 1, nil)
+	defer w.release()
+	w.foundSite()
+	var nodes []*node
+	for i := range w.journals() {
+		nodes = append(nodes, w.start(i, archiveSetting))
+	}
+	a := w.newAuthor(nodes)
+	for _, checkpoint := range []bool{false, false, true, false} {
+		steps := a.steps(checkpoint)
+		for _, step := range steps[:len(steps)-1] {
+			step()
+		}
+	}
+	for _, n := range nodes {
+		n.stop()
+	}
+	if err := w.recoverFrom(shortOfASegment(7)); err != nil {
+		t.Error(err)
 	}
 }

@@ -28,7 +28,7 @@ func TestHistoriesStayApart(t *testing.T) {
 		t.Errorf("seed %d breaks %q: %s", v.Seed, v.Rule, v.Detail)
 	}
 	for _, event := range []string{
-		"recoveries", "recoveries_refused", "restores", "lineages_asked_for", "folders_put_back", "returning_nodes", "nodes_that_followed", "archive_faults", "compactions", "segments_read",
+		"recoveries", "recoveries_refused", "restores", "copies_made_later", "lineages_asked_for", "folders_put_back", "returning_nodes", "nodes_that_followed", "archive_faults", "compactions", "segments_read",
 	} {
 		if summary.Coverage[event] == 0 {
 			t.Errorf("there were no %s", event)
@@ -37,27 +37,24 @@ func TestHistoriesStayApart(t *testing.T) {
 	t.Log(summary.Coverage)
 }
 
-// playAsFound runs a seed under semantics 5. Later rules make other requests of the store, so that the seed would draw another play.
-func playAsFound(t *testing.T, seed uint64) {
+// playAsFound runs a seed under the semantics of its time. Later rules make other requests of the store, so that the seed would draw another play.
+func playAsFound(t *testing.T, seed uint64, semantics uint32) {
 	w := newWorld(t.Context(), seed, nil)
-	w.founding.Semantics = 5
+	w.founding.Semantics, w.hastyGrid = semantics, true
 	for _, v := range w.run().Violations {
-		t.Errorf("it breaks %q: %s", v.Rule, v.Detail)
+		t.Errorf("seed %d breaks %q: %s", seed, v.Rule, v.Detail)
 	}
 }
 
 // One replica has let go of the segment with which the lane now ends, and another still has it.
 func TestALaneThatIsCutAtASegmentsEndIsArchived(t *testing.T) {
-	playAsFound(t, 620003621)
+	playAsFound(t, 620003621, 5)
 }
 
 // One entry has the hash of the last verified epoch, and later ones that rest on what a stalled lane has not archived.
 func TestARestoreBesideAStallKeepsTheHashThatItNames(t *testing.T) {
-	for _, seed := range []uint64{2701092201818, 2701092201928} {
-		for _, v := range RunSeeds(t.Context(), seed, 1).Violations {
-			t.Errorf("seed %d breaks %q: %s", seed, v.Rule, v.Detail)
-		}
-	}
+	playAsFound(t, 2701092201818, 6)
+	playAsFound(t, 2701092201928, 6)
 }
 
 func TestASeedRepeats(t *testing.T) {
@@ -136,5 +133,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func TestNoWorkerGoesBackToAReplacedLineage(t *testing.T) {
-	playAsFound(t, 730006925)
+	playAsFound(t, 730006925, 5)
+}
+
+// Both start from one image with their clocks behind, so their first seals have one time.
+func TestTwoRunsThatSealTheSameTimeAreNotJoined(t *testing.T) {
+	for _, seed := range []uint64{2701101003949, 2701101004457} {
+		for _, v := range Run(t.Context(), seed, nil).Violations {
+			t.Error(v)
+		}
+	}
 }

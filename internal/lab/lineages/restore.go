@@ -41,6 +41,7 @@ func (w *world) restore() {
 	w.begin(w.boot(0, archiveSetting, false).record.Lineage())
 	w.note("restores", "from", named, "lineage", fresh.now.run.lineage)
 	fresh.archived[fresh.now.run.lineage] = end.Epoch
+	w.oweCopy(fresh.now.run.lineage)
 	stray := nobody
 	if fresh.now.disks[w.journals()] = old.now.disks[w.journals()].Clone(); w.oneIn(4) {
 		stray = w.rand.IntN(w.journals())

@@ -38,9 +38,13 @@ type world struct {
 	packs packPool
 	// site is the one that the operator works on.
 	site     *site
+	sites    []*site
 	releases []func()
 	// writer is the lineage of whoever may be writing to an archive.
 	writer string
+
+	// hastyGrid saves the grid's checkpoints before their epochs are hashed, which no host does. Tests set it to keep the plays of older seeds.
+	hastyGrid bool
 
 	// Tests plant bugs in these.
 	draws     io.Reader
@@ -120,7 +124,7 @@ func (w *world) newSite() *site {
 	for range w.ids {
 		s.now.disks = append(s.now.disks, disk.NewMem(w.seed))
 	}
-	w.releases = append(w.releases, release)
+	w.sites, w.releases = append(w.sites, s), append(w.releases, release)
 	return s
 }
 
@@ -132,6 +136,7 @@ func (w *world) play() {
 		pick(w, []func(){w.restart, w.recoverLoss, w.recoverLoss, w.recoverLoss, w.restore, w.putBack, w.bringBack})()
 	}
 	w.foundAgain()
+	w.payDebt()
 	for _, l := range w.survey(w.site) {
 		w.audit(w.site, l)
 	}

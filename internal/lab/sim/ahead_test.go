@@ -26,8 +26,10 @@ type orphaning struct {
 
 const unheardFrom, orphanedAt = 2 * time.Second, 2*time.Second + 130*time.Millisecond
 
-func orphan(seed uint64) *orphaning {
-	o := &orphaning{world: newWorld(seed, nil), wentBack: map[model.NodeID]bool{}}
+func orphan(seed uint64) *orphaning { return orphanIn(newWorld(seed, nil)) }
+
+func orphanIn(w *world) *orphaning {
+	o := &orphaning{world: w, wentBack: map[model.NodeID]bool{}}
 	o.calm, o.crew = true, 3
 	var leader model.NodeID
 	var fencedAt time.Duration

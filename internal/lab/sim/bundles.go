@@ -15,6 +15,8 @@ func (w *world) passes(from, to actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.Account:
 		m.Vouches, m.Reports = passing(w, from, to, m.Vouches), passing(w, from, to, m.Reports)
+	case *meshpb.ShortcutVouches:
+		m.Vouches = passing(w, from, actor.Addr{Node: to.Node, Port: actor.LanePort(model.LaneID(m.Lane))}, m.Vouches)
 	case *meshpb.Answers:
 		m.Passed, m.Acks = passing(w, from, to, m.Passed), passing(w, from, to, m.Acks)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -27,7 +28,7 @@ func (w *world) checkAgreement(p *past) {
 	}
 	for _, inputs := range p.inputs {
 		for _, in := range inputs {
-			if in.Kind == model.KindCrossing && !sent[string(in.Append(nil))] {
+			if in.Followed = false; in.Kind == model.KindCrossing && !sent[string(in.Append(nil))] {
 				w.violated(Containment, "%s never sent crossing %d to %s in epoch %d, yet it is stamped", model.CellID(in.Source), in.Seq, in.Cell, in.Epoch)
 			}
 		}
@@ -37,5 +38,21 @@ func (w *world) checkAgreement(p *past) {
 		if f.Reason == reprisev1.Reason_REASON_DIVERGENCE && slices.ContainsFunc(f.Affected, actedOn) {
 			w.violated(Containment, "fault %d acted on jobs for a wrong copy: %s", f.Id, f.Detail)
 		}
+	}
+}
+
+// checkFollowed covers the one bit of a stamp that is the leader's word, and so is not held against what was sent.
+func (w *world) checkFollowed(entry []byte) {
+	promised := map[model.CellID]bool{}
+	for in := range model.Inputs(entry) {
+		if in.BetweenParts() {
+			delete(promised, in.Cell)
+		}
+		if in.Followed {
+			promised[in.Cell] = true
+		}
+	}
+	if len(promised) > 0 {
+		w.violated(Replay, "crossings to %v are marked as followed, and their entry has no later one", slices.Sorted(maps.Keys(promised)))
 	}
 }

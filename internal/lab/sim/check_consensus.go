@@ -43,6 +43,8 @@ type consensus struct {
 	// committed has the furthest commit that was known in each term, and knew that of each replica.
 	committed map[uint64]position
 	knew      map[model.NodeID]knowledge
+	// saved has the furthest entry that each voter has told other lanes of.
+	saved map[roll]map[model.NodeID]uint64
 }
 
 type knowledge struct {
@@ -55,6 +57,7 @@ func (j *journal) consensusOf(lane model.LaneID) *consensus {
 		j.consensus[lane] = &consensus{
 			world: j.world, lane: lane, claimed: map[uint64]uint64{}, stood: map[nodeInTerm]position{},
 			leaders: map[uint64]nodeRun{}, committed: map[uint64]position{}, knew: map[model.NodeID]knowledge{},
+			saved: map[roll]map[model.NodeID]uint64{},
 		}
 	}
 	return j.consensus[lane]
@@ -123,13 +126,17 @@ func (c *consensus) checkLeader(leader nodeRun, term uint64) {
 
 // checkCommit demands that replicas agree on a commit, and that it outlives its term.
 func (c *consensus) checkCommit(node model.NodeID, term uint64, at position) {
+	if c.knew[node].committed.before(at) {
+		c.knew[node] = knowledge{at, term}
+	}
+	c.checkFinal(node, term, at)
+}
+
+func (c *consensus) checkFinal(node model.NodeID, term uint64, at position) {
 	if other, ok := c.claimed[at.index]; ok && other != at.term {
 		c.violated(Saved, "%s has committed entry %d of lane %d in term %d, and another replica in term %d", node, at.index, c.lane, at.term, other)
 	}
-	if c.claimed[at.index] = at.term; c.knew[node].committed.before(at) {
-		c.knew[node] = knowledge{at, term}
-	}
-	if c.committed[term].before(at) {
+	if c.claimed[at.index] = at.term; c.committed[term].before(at) {
 		c.committed[term] = at
 		for _, later := range slices.Sorted(maps.Keys(c.leaders)) {
 			c.checkComplete(later, term)

@@ -15,7 +15,7 @@ import (
 // run is a command's start at its device.
 type run struct {
 	commandID
-	// at is the agent's time, and sealed that of the latest seal that was committed then.
+	// at is the agent's time, and sealed what it could know of the latest seal that was committed then.
 	at, sealed model.Time
 }
 
@@ -86,7 +86,7 @@ func (w *world) noteStarted(now model.Time, command *agent.Command) {
 	if log.started == nil {
 		log.started = map[commandID]bool{}
 	}
-	log.started[id], log.runs = true, append(log.runs, run{id, now, w.clocks.last})
+	log.started[id], log.runs = true, append(log.runs, run{id, now, w.knowableTime()})
 	w.result.Coverage.Commands++
 }
 

@@ -94,6 +94,10 @@ func (f *flood) check(p *past) {
 	}
 	finished := 0
 	for _, r := range f.requests {
+		// Of an older request, a gateway asks the catalog.
+		if r.unknownIn != 0 && gateway.Recent(r.madeAt, p.times[min(int(r.unknownIn), len(p.times))-1]) {
+			w.violated(Admission, "a repeat of %s, which had been accepted, was refused, and the grid has no such job", r.name)
+		}
 		job := jobs[r]
 		switch turnedAway := r.refused && !r.doubtful; {
 		case turnedAway && inJournal[r]:

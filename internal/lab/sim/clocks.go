@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
@@ -25,6 +27,40 @@ type clocks struct {
 	// restarted has a journal node for each of its restarts, and believable says that their clocks have been an hour ahead.
 	restarted  []model.NodeID
 	believable bool
+	// lead is the most that a seal has been ahead of the run's own time. The latest jump added leapt to that, at leaptAt.
+	lead, leapt, leaptAt time.Duration
+	// measuredFrom is the first seal's time, plus all that later ones need not have measured. lastSeal is the time of the latest.
+	measuredFrom, lastSeal model.Time
+}
+
+// checkLeap demands that logical time gain on the run's own only at seals that say so, since a wait for an agent trusts all others.
+func (w *world) checkLeap(seal model.Seal) {
+	const smallSteps = 250 * time.Millisecond
+	c := &w.clocks
+	if c.lastSeal == 0 || seal.Leapt || !rules.Of(seal).OutwaitsLeaps() {
+		c.measuredFrom += seal.Time - c.lastSeal
+	}
+	c.lastSeal = seal.Time
+	if gain := time.Duration(seal.Time-c.measuredFrom) - w.net.Now(); gain > smallSteps {
+		w.violated(Containment, "logical time has gained %v by epoch %d, and no seal says so", gain, seal.Epoch)
+	}
+}
+
+// noteLead follows each seal.
+func (w *world) noteLead() {
+	c, now := &w.clocks, w.net.Now()
+	gain := max(time.Duration(c.last-simnet.Origin)-now-c.lead, 0)
+	if c.lead += gain; gain > time.Duration(grid.Lead) && w.majorityRestarted() {
+		c.leapt, c.leaptAt = gain, now
+	}
+}
+
+// knowableTime is that of the latest seal. For one lease it leaves out a start's jump ahead of true time, of which no agent need have heard.
+func (w *world) knowableTime() model.Time {
+	if c := &w.clocks; w.net.Now() < c.leaptAt+time.Duration(model.Lease) {
+		return c.last - model.Time(c.leapt)
+	}
+	return w.clocks.last
 }
 
 func (w *world) trueTime() model.Time {
@@ -79,6 +115,7 @@ func (w *world) checkTime(sealed model.Time) {
 		w.violated(Progress, "logical time stands still at %v", w.net.Now())
 	}
 	w.allowStop(sealed)
+	w.noteLead()
 	if ahead := time.Duration(sealed - w.trueTime()); ahead > mostAhead {
 		w.violated(Progress, "logical time has jumped %v ahead", ahead)
 	}

@@ -215,3 +215,32 @@ func TestAJumpAfterABystanderRestartsIsNoticed(t *testing.T) {
 	})
 	mustViolate(t, w, Progress, "has jumped")
 }
+
+func TestOnlyAStartsJumpIsNewsToAgentsAndOnlyForALease(t *testing.T) {
+	t.Parallel()
+	const jump = model.Time(800 * time.Millisecond)
+	for restarts, unknown := range map[int]model.Time{1: 0, 2: jump} {
+		w := calmWorld(0, func(w *world) bool { return len(w.journals) == 3 })
+		for _, m := range w.journals[:restarts] {
+			w.clocks.restarted = append(w.clocks.restarted, m.ID())
+		}
+		if w.checkTime(w.trueTime() + jump); w.clocks.last-w.knowableTime() != unknown {
+			t.Errorf("after %d restarts, a command may start %v late", restarts, time.Duration(w.clocks.last-w.knowableTime()))
+		}
+		if w.net.Run(time.Duration(model.Lease)); w.knowableTime() != w.clocks.last {
+			t.Errorf("after %d restarts, the excuse outlasts a lease", restarts)
+		}
+	}
+}
+
+func TestALeapThatNoSealMarksIsNoticed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, nil)
+	w.calm = true
+	w.net.After(2*time.Second, func() {
+		seal := w.journal.ledgers[model.ControlLane].Seal
+		seal.Time += model.Time(time.Second)
+		w.checkLeap(seal)
+	})
+	mustViolate(t, w, Containment, "no seal says so")
+}

@@ -14,7 +14,7 @@ func TestOneCutLinkDoesNotAlarmAnAgentAgainAndAgain(t *testing.T) {
 	w.calm, w.faultsEnd = true, cutUntil
 	notices := 0
 	w.tamper = append(w.tamper, func(from, to actor.Addr, _ any) bool {
-		if w.heard[0].excused { // Without its excuse, the run fails if the agent misses a reply.
+		if w.heard[0] != nil && w.heard[0].excused { // Without its excuse, the run fails if the agent misses a reply.
 			w.heard[0].excused, notices = false, notices+1
 		}
 		agent, relay := w.agents[0].ID(), w.journals[0].ID()

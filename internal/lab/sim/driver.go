@@ -57,6 +57,7 @@ type driver struct {
 	world    *world
 	provider int
 	rand     *rand.Rand
+	heard    *heardReplies
 
 	// incarnation counts among its provider's. open has each device's window, and suspended the one that it has just lost for want of news.
 	incarnation     int
@@ -77,7 +78,11 @@ type driver struct {
 }
 
 func (w *world) newAgent(env actor.Env, provider int) *agent.Agent {
+	before := w.heard[provider]
 	d := newDriver(w, provider, env.Rand())
+	if d.heard.sole = before == nil; before != nil {
+		before.excused = true
+	}
 	a := agent.New(env, w.topology, d)
 	d.outOfNews = a.OutOfNews
 	return a
@@ -89,10 +94,10 @@ func newDriver(w *world, provider int, r *rand.Rand) *driver {
 		w.tamper = append(w.tamper, w.devices.noteIncarnation, w.devices.noteHandover)
 	}
 	w.devices.incarnations[provider]++
-	heard := &w.heard[provider]
-	*heard = heardReplies{replies: map[outputID]bool{}, excused: heard.replies != nil}
+	heard := &heardReplies{provider: provider, replies: map[outputID]bool{}, ownTags: map[int64]bool{}}
+	w.heard[provider], w.everHeard = heard, append(w.everHeard, heard)
 	return &driver{
-		world: w, provider: provider, rand: r, unsaved: map[*agent.Window][]int64{},
+		world: w, provider: provider, rand: r, heard: heard, unsaved: map[*agent.Window][]int64{},
 		incarnation: w.devices.incarnations[provider], open: map[int]*agent.Window{}, suspended: map[int]*agent.Window{},
 		endsAt: map[*agent.Command]model.Time{},
 	}
@@ -126,10 +131,10 @@ func (d *driver) Release(_ model.Time, window *agent.Window) {
 }
 
 func (d *driver) Reply(_ model.Time, reply agent.Reply) {
-	d.world.heard[d.provider].replies[outputID{cell: uint64(reply.Cell), number: reply.Number}] = true
+	d.heard.replies[outputID{cell: uint64(reply.Cell), number: reply.Number}] = true
 }
 
-func (d *driver) RepliesLost(model.Time) { d.world.heard[d.provider].excused = true }
+func (d *driver) RepliesLost(model.Time) { d.heard.excused = true }
 
 func (*driver) Control(model.Time, *reprisev1.ControlDeviceRequest) error {
 	return errors.New("these devices follow the seed alone")
@@ -214,7 +219,7 @@ func (d *driver) produce(now model.Time, report agent.Reporter) {
 			result.Payload = append(result.Payload, make([]byte, burstBytes)...)
 		}
 		if window := report.Result(0, &result); window != nil {
-			d.unsaved[window] = append(d.unsaved[window], result.Tag)
+			d.unsaved[window], d.heard.ownTags[result.Tag] = append(d.unsaved[window], result.Tag), true
 		}
 	}
 }

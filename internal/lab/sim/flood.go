@@ -40,7 +40,7 @@ const (
 
 // floods reports whether an owner asks this run's cluster for more than it can do. The cluster must stay whole, and have memory for it all.
 func (w *world) floods() bool {
-	return w.seed >= firstFloodSeed && w.seed%floodEvery == 4 && w.workerMemory() == 0 && !w.reshapes() && !w.grows() &&
+	return !w.unflooded && w.seed >= firstFloodSeed && w.seed%floodEvery == 4 && w.workerMemory() == 0 && !w.reshapes() && !w.grows() &&
 		!w.cutsOneSide() && !w.zoned() && !w.losesAMachine() && !w.hampersAWorker() && !w.losesALane()
 }
 
@@ -86,6 +86,8 @@ type request struct {
 	epoch             model.Epoch
 	// refused says that a leader has turned it away for load, and doubtful that it may have been saved at some time.
 	refused, doubtful bool
+	// unknownIn, unless 0, is the first epoch in which a grid lacked its job, though it had been accepted.
+	unknownIn model.Epoch
 }
 
 func newFlood(w *world) *flood {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/api/gateway"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -94,7 +93,7 @@ func (g *floodGateway) offer(r *request) {
 
 // askGrid is what a gateway does before it passes on the refusal of a start. This one had been accepted, so the grid must have its job.
 func (g *floodGateway) askGrid(r *request) {
-	w, answered := g.world, false
+	answered := false
 	query := &meshpb.GridQuery{Query: &journalpb.Query{Kind: &journalpb.Query_RequestIds{
 		RequestIds: &journalpb.RequestNames{Names: []*journalpb.RequestName{{Owner: r.owner, RequestId: r.name}}},
 	}}}
@@ -112,9 +111,8 @@ func (g *floodGateway) askGrid(r *request) {
 				env.After(producer.RetryAfter, act{})
 				return
 			}
-			// Of an older request, a gateway asks the catalog.
-			if g.busy--; len(m.Answer.GetJobs()) == 0 && gateway.Recent(r.madeAt, w.client.now()) {
-				w.violated(Admission, "a repeat of %s, which had been accepted, was refused, and the grid has no such job", r.name)
+			if g.busy--; len(m.Answer.GetJobs()) == 0 && r.unknownIn == 0 {
+				r.unknownIn = model.Epoch(max(m.Answer.GetEpoch(), 1))
 			}
 		})
 	})

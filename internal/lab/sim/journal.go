@@ -28,6 +28,8 @@ type journal struct {
 	holds map[uint64][]*journalpb.Pack
 	// handovers has the latest of each shard and each lane.
 	handovers map[actor.Port]handover
+	// disputes has the time at which a gate first found two copies to differ on a reply.
+	disputes map[outputID]time.Duration
 	// lastActive is the latest epoch that holds an input for a machine.
 	lastActive model.Epoch
 	consensus  map[model.LaneID]*consensus
@@ -36,7 +38,7 @@ type journal struct {
 func newJournal(w *world) *journal {
 	j := &journal{
 		world: w, unheld: map[uint64]bool{}, holds: map[uint64][]*journalpb.Pack{}, entries: make([][][]byte, len(w.topology.Lanes)),
-		handovers: map[actor.Port]handover{}, consensus: map[model.LaneID]*consensus{},
+		handovers: map[actor.Port]handover{}, disputes: map[outputID]time.Duration{}, consensus: map[model.LaneID]*consensus{},
 	}
 	for lane := range w.topology.Lanes {
 		j.ledgers = append(j.ledgers, ledger.New(model.LaneID(lane)))
@@ -87,8 +89,11 @@ func (j *journal) note(node model.NodeID, lane model.LaneID, e wal.Entry) {
 	}
 	j.noteCheckpoints(lane)
 	j.world.checkDivergences(j.ledgers[lane].Divergences)
+	j.world.checkFollowed(e.Data)
 	for in := range model.Inputs(e.Data) {
 		if in.Kind == model.KindSeal {
+			seal, _ := in.Seal() // The ledger has read it.
+			j.world.checkLeap(seal)
 			j.world.checkTime(j.ledgers[lane].Seal.Time)
 		}
 		if in.Kind.ForMachines() && in.Kind != model.KindSeal && in.Kind != model.KindMarker {

@@ -32,6 +32,11 @@ def operate(role):
     elif role == "sleeps first":
         sleep(1)
         run(book("p0/q1", 0.2), "once")
+    elif role == "works now and later":
+        first, later = book("p0/q0", 2), book("p0/q1", 0.2, at = now() + 9)
+        sleep(1)
+        run(first, "once")
+        run(later, "later")
     elif role == "moves up":
         emit("error", run(book("p0/q1", 0.2, movable = True), "mine").error)
     elif role in ("gives up", "is finished"):

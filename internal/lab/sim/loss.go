@@ -14,8 +14,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
-// One seed in lossEvery loses a journal machine for good, and must finish without it.
-const lossEvery = 17
+const (
+	// One seed in lossEvery loses a journal machine for good, and must finish without it.
+	lossEvery = 17
+	// absenceSettles is how long the witnesses may take to save that.
+	absenceSettles = 2500 * time.Millisecond
+)
 
 func (w *world) losesAMachine() bool {
 	return w.seed%lossEvery == lossEvery-1 && !w.grows() && !w.cutsOneSide() || w.repairs()
@@ -54,7 +58,6 @@ func (w *world) survivors() []*simnet.Node {
 
 // loseOneThenRestart needs no operator for one restart, even if that disk is stale by then. A power cut also restarts the witnesses, and so needs one.
 func (w *world) loseOneThenRestart() {
-	const absenceSettles = 2500 * time.Millisecond
 	w.lose(w.anyReplica())
 	restarted := w.survivors()[w.rand.IntN(len(w.journals)-1)]
 	backup := restarted.Disk().Clone()
@@ -211,11 +214,11 @@ func (w *world) loseOneWhileANewcomerFills() {
 	})
 }
 
-// onChange runs a function just after the operator first asks for a new topology.
+// onChange runs a function just after the operator first asks for a new topology. Only the finalizer names its requests.
 func (w *world) onChange(do func(*meshpb.SetTopology)) {
 	asked := false
 	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
-		if m, ok := msg.(*meshpb.SetTopology); ok && !asked {
+		if m, ok := msg.(*meshpb.SetTopology); ok && m.Request == "" && !asked {
 			asked = true
 			w.net.After(w.between(0, 3*time.Millisecond), func() { do(m) })
 		}

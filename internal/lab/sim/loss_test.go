@@ -14,7 +14,12 @@ import (
 
 // setBack takes every disk back to before a job booked, and ends the control lane with an input, as a restore does.
 func setBack(t *testing.T, control *journalpb.Control) (w *world, repeats []string) {
-	w = cast(0, map[time.Duration]string{500: "sleeps first"})
+	return setBackRole(t, "sleeps first", 6*time.Second, control, func(*world) {})
+}
+
+func setBackRole(t *testing.T, role string, lasts time.Duration, control *journalpb.Control, prepare func(*world)) (w *world, repeats []string) {
+	w = cast(0, map[time.Duration]string{500: role})
+	prepare(w)
 	w.faultsEnd = 4 * time.Second
 	w.net.After(time.Second, func() {
 		for _, n := range w.machines() {
@@ -28,7 +33,7 @@ func setBack(t *testing.T, control *journalpb.Control) (w *world, repeats []stri
 		w.net.After(1050*time.Millisecond, func() { w.endControlLane(t, control) })
 	})
 	w.start()
-	w.net.Run(6 * time.Second)
+	w.net.Run(lasts)
 	for _, v := range w.result.Violations {
 		if v.Promise == Delivery {
 			repeats = append(repeats, v.Detail)
@@ -83,5 +88,24 @@ func TestACommandThatRunsAgainAfterALossIsNoticed(t *testing.T) {
 	t.Parallel()
 	if _, repeats := setBack(t, new(journalpb.Control)); !strings.Contains(strings.Join(repeats, "\n"), "twice") {
 		t.Errorf("the violations are %q", repeats)
+	}
+}
+
+// The job's first command runs in the lost stretch. Its second runs only if its owner says so, and the first never again.
+func TestAHeldWindowOpensOnlyOnceItsJobIsConfirmed(t *testing.T) {
+	t.Parallel()
+	for confirmed, want := range map[bool]reprisev1.JobState{false: reprisev1.JobState_JOB_STATE_TERMINATED, true: reprisev1.JobState_JOB_STATE_SUCCEEDED} {
+		job := func(w *world) *reprisev1.Job { return w.client.jobs[len(w.client.jobs)-1].job }
+		loss := &journalpb.Control{Kind: &journalpb.Control_Loss{Loss: &journalpb.Loss{Lanes: []uint32{0}}}}
+		w, repeats := setBackRole(t, "works now and later", 12*time.Second, loss, func(w *world) {
+			w.net.After(7*time.Second, func() {
+				if confirmed {
+					w.client.control(&journalpb.Control{Kind: &journalpb.Control_Confirmation{Confirmation: &journalpb.Confirmation{Job: job(w).Id}}})
+				}
+			})
+		})
+		if runs := len(w.devices.runs); len(repeats) > 0 || (runs == 2) != confirmed || runs == 0 || job(w).State != want {
+			t.Errorf("confirmed %t: %d commands ran, and the job is %v: %q", confirmed, runs, job(w).State, repeats)
+		}
 	}
 }

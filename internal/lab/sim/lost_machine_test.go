@@ -31,32 +31,66 @@ func TestAMajorityGoesOnUnaidedAfterAPowerCutTakesAMachine(t *testing.T) {
 	}
 }
 
-// Each rule that gets a cluster past a lost machine is taken away in turn. Its seed must then fail, and otherwise pass.
+func withoutAbsences(_, _ actor.Addr, msg any) bool {
+	m, _ := msg.(*meshpb.Attest)
+	return m.GetRecord().GetAbsence() == nil
+}
+
+// Each rule that gets a cluster past a lost machine is taken away in turn. Its play must then fail, and otherwise pass.
 func TestEachRuleForALostMachineIsNeeded(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		seed   uint64
+		play   func() *world
 		detail string
 		keeps  func(w *world, from actor.Addr, msg any) bool
 	}{
-		"no witness saves an absence": {16, "not finished", func(_ *world, _ actor.Addr, msg any) bool {
-			m, _ := msg.(*meshpb.Attest)
-			return m.GetRecord().GetAbsence() == nil
+		"no witness saves an absence": {loseOneOfThreeThenRestartAnother, "not finished", func(_ *world, from actor.Addr, msg any) bool {
+			return withoutAbsences(from, actor.Addr{}, msg)
 		}},
-		"a leaver's grid is silent": {169, "epochs stopped", func(w *world, from actor.Addr, _ any) bool {
+		"a leaver's grid is silent": {func() *world { return newWorld(169, nil) }, "epochs stopped", func(w *world, from actor.Addr, _ any) bool {
 			return from != actor.Addr{Node: model.NodeID(w.latestTopology().Lanes[0].Leaving), Port: actor.PortGrid}
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if violations := Run(test.seed, nil).Violations; len(violations) > 0 {
+			if violations := test.play().run().Violations; len(violations) > 0 {
 				t.Fatal(violations)
 			}
-			w := newWorld(test.seed, nil)
+			w := test.play()
 			w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool { return test.keeps(w, from, msg) })
 			mustViolate(t, w, Progress, test.detail)
 		})
 	}
+}
+
+// loseOneOfThreeThenRestartAnother names its victims, since a seed's own draws change with the course of its run.
+func loseOneOfThreeThenRestartAnother() *world {
+	w := newWorld(16, nil)
+	w.calm = true
+	replica := func(i int) model.NodeID { return model.NodeID(w.topology.Lanes[model.ControlLane].Replicas[i]) }
+	w.net.After(time.Second, func() { w.lose(replica(2)) })
+	w.net.After(time.Second+absenceSettles, func() {
+		w.net.Node(replica(1)).Crash()
+		w.net.Node(replica(1)).Start()
+	})
+	return w
+}
+
+// Only some of the seeds that lose a machine draw that play.
+func TestSeedsDrawARestartThatNeedsAnAbsence(t *testing.T) {
+	t.Parallel()
+	for turn := range uint64(12) {
+		seed := lossEvery - 1 + turn*2*lossEvery
+		if violations := Run(seed, nil).Violations; len(violations) > 0 {
+			t.Fatal(seed, violations)
+		}
+		w := newWorld(seed, nil)
+		w.tamper = append(w.tamper, withoutAbsences)
+		if slices.ContainsFunc(w.run().Violations, func(v Violation) bool { return v.Promise == Progress && strings.Contains(v.Detail, "not finished") }) {
+			return
+		}
+	}
+	t.Error("the planted bug went unnoticed")
 }
 
 // The same for a lane's elders. The founder that is lost is none of the control lane's, whose leader would take the change with it.

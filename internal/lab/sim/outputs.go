@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -20,6 +21,8 @@ const (
 	// onTheWay is how long those replies, or the notice of their loss, may then take to come.
 	onTheWay        = time.Second
 	inheritedWithin = inheritFor + onTheWay
+	// Two copies that differ on a reply wait 3 s for a third, and start again 5 s later.
+	disputedFor = 8 * time.Second
 )
 
 // outputID names a command or a reply, which is the same whichever copy sends it.
@@ -60,16 +63,24 @@ func (w *world) checkOutputs(p *past) {
 	w.result.Coverage.Outputs = len(w.outputs)
 }
 
-// heardReplies are those that a provider's driver was given. It is excused if it has restarted, or been told of a loss.
+// heardReplies are those that one incarnation's driver was given. It is excused if it has died or been replaced, or been told of a loss.
 type heardReplies struct {
-	replies map[outputID]bool
-	excused bool
+	provider int
+	replies  map[outputID]bool
+	excused  bool
+	// It is owed the replies to the results with ownTags. If its provider has had no other, it is sole, and is owed all.
+	ownTags map[int64]bool
+	sole    bool
+}
+
+func (h *heardReplies) isOwed(reply *meshpb.Output) bool {
+	return !h.excused && (h.sole || h.ownTags[reply.Tag])
 }
 
 func (w *world) missingReplies(p *past) (missing []*meshpb.Output) {
-	for i, heard := range w.heard {
+	for _, heard := range w.everHeard {
 		for id, out := range p.outputs {
-			if !heard.excused && id.reservation == 0 && out.Address == model.AgentAddress(w.agents[i].ID()) && !heard.replies[id] {
+			if heard.isOwed(out) && id.reservation == 0 && out.Address == model.AgentAddress(w.agents[heard.provider].ID()) && !heard.replies[id] {
 				missing = append(missing, out)
 			}
 		}
@@ -87,6 +98,10 @@ func (w *world) noteHandover(from, to actor.Addr, msg any) {
 	switch m := msg.(type) {
 	case *meshpb.FoundCheckpoint:
 		w.journal.handovers[to.Port] = handover{at: w.net.Now(), through: max(m.VerifiedEpoch, m.Checkpoint.GetEpoch())}
+	case *meshpb.Answers:
+		for _, answer := range m.Passed {
+			w.noteDisputes(answer)
+		}
 	case *meshpb.Assignments:
 		if id, _ := from.Port.Lane(); m.Term > w.journal.handovers[from.Port].term && int(id) < len(w.journal.ledgers) {
 			w.journal.handovers[from.Port] = handover{w.net.Now(), m.Term, uint64(w.journal.ledgers[id].Seal.Epoch)}
@@ -94,8 +109,16 @@ func (w *world) noteHandover(from, to actor.Addr, msg any) {
 	}
 }
 
+func (w *world) noteDisputes(m *meshpb.Passed) {
+	for news := range gate.Streams(m) {
+		if id := (outputID{cell: uint64(news.Cell), number: news.Passed + 1}); news.Channel == gate.Replies && news.Next == gate.Disputed {
+			w.journal.disputes[id] = cmp.Or(w.journal.disputes[id], w.net.Now())
+		}
+	}
+}
+
 // overdue reports whether a reply should have come by now, or its loss been told. It may wait only for a recent handover,
-// and only if that inherited the reply itself, or an earlier one of its cell that never passed, since they pass in order.
+// and only if that inherited the reply itself, or an earlier one of its cell that never passed, since they pass in order. It may also wait for a dispute on that one.
 func (w *world) overdue(p *past, reply *meshpb.Output) bool {
 	cell, first := model.CellID(reply.Cell), reply
 	for id := idOf(reply); id.number > 1; first = p.outputs[id] {
@@ -107,15 +130,21 @@ func (w *world) overdue(p *past, reply *meshpb.Output) bool {
 		h := w.journal.handovers[port]
 		return first.Epoch <= h.through && w.net.Now() < h.at+inheritedWithin
 	}
+	since, disputed := w.journal.disputes[idOf(first)]
+	disputed = disputed && w.net.Now() < since+disputedFor+inheritedWithin
 	return model.Epoch(reply.Epoch) <= w.journal.ledgers[cell.Lane()].Delivered ||
-		!inherits(actor.LanePort(cell.Lane())) && !inherits(actor.ShardPort(cell.Lane(), cell.Shard()))
+		!disputed && !inherits(actor.LanePort(cell.Lane())) && !inherits(actor.ShardPort(cell.Lane(), cell.Shard()))
 }
 
 // checkReplies demands that every reply to an agent has come to it when the jobs have ended.
 func (w *world) checkReplies(p *past) {
 	overdue := func(reply *meshpb.Output) bool { return w.overdue(p, reply) }
 	missing := w.missingReplies(p)
-	for limit := w.net.Now() + inheritedWithin; len(missing) > 0 && w.net.Now() < limit && !slices.ContainsFunc(missing, overdue); {
+	limit := w.net.Now() + inheritedWithin
+	if len(w.journal.disputes) > 0 {
+		limit += disputedFor
+	}
+	for len(missing) > 0 && w.net.Now() < limit && !slices.ContainsFunc(missing, overdue) {
 		w.net.Run(watchEvery)
 		missing = w.missingReplies(p)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/shard"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // past is the finished run, read from the committed entries by the plainest
@@ -31,6 +31,7 @@ type past struct {
 	hashes      []model.Hash         // by epoch less 1
 	times       []model.Time         // likewise
 	lanes       []int                // likewise
+	doubted     []bool               // likewise
 	checkpoints map[shardID][]savedCheckpoint
 
 	// What the machines derive from inputs.
@@ -150,7 +151,7 @@ func (p *past) runGrid() {
 			g.Apply(&in.Input)
 			continue
 		}
-		p.times, p.lanes = append(p.times, seal.Time), append(p.lanes, seal.Lanes)
+		p.times, p.lanes, p.doubted = append(p.times, seal.Time), append(p.lanes, seal.Lanes), append(p.doubted, seal.Doubted)
 		outcome := g.Seal(seal)
 		if len(outcome.Records) > 0 {
 			p.Block(model.CellDigest{Epoch: seal.Epoch, Digest: record.Digest(outcome.Records)}, outcome.Records)

@@ -96,6 +96,35 @@ func TestAnAgentIsServedThroughAFollower(t *testing.T) {
 	}
 }
 
+// The leader still hears such a follower, which keeps asking for votes.
+func TestAFollowerThatCannotHearItsLeaderIsNoAgentsWay(t *testing.T) {
+	t.Parallel()
+	for follower := 1; follower <= 2; follower++ {
+		w := newWorld(2, nil)
+		cutOffForGood(w, 1, model.Agent, bothWays)
+		w.net.After(time.Second, func() {
+			replicas := w.topology.Lanes[1].Replicas
+			w.net.Cut(model.NodeID(replicas[0]), model.NodeID(replicas[follower]))
+		})
+		answered := map[model.NodeID]bool{}
+		w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+			m, ok := msg.(*meshpb.Replies)
+			if ok && m.Lane == 1 && w.net.Now() > 2*time.Second && to.Node.Role() == model.Agent && uint32(from.Node) != w.topology.Lanes[1].Replicas[0] {
+				answered[to.Node] = true
+			}
+			return true
+		})
+		w.net.After(faultsFor-time.Millisecond, func() {
+			if w.net.Heal(); len(answered) != providers {
+				t.Errorf("with follower %d deaf, the lane's replies reached only %v", follower, answered)
+			}
+		})
+		if violations := w.run().Violations; len(violations) > 0 {
+			t.Errorf("with follower %d deaf: %v", follower, violations)
+		}
+	}
+}
+
 func TestALeaderThatKeepsTheLeadIsNoticed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(1, nil)

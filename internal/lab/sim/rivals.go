@@ -155,6 +155,9 @@ func (m *machine) start(insists bool) {
 }
 
 func (m *machine) endTurn() {
+	if m.driver != nil {
+		m.driver.heard.excused = true
+	}
 	m.life, m.holder, m.driver, m.turn, m.held = m.life+1, nil, nil, nil, nil
 	m.seat.Kill()
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,12 +49,16 @@ def main(args):
 func rivalledWorld(role string, onFault reprisev1.OnFault) *world {
 	w := cast(0, nil)
 	w.rivalled = true
-	w.net.After(time.Second, func() {
+	w.submitSteady(time.Second, role, onFault)
+	w.linger = 30 * time.Second
+	return w
+}
+
+func (w *world) submitSteady(at time.Duration, role string, onFault reprisev1.OnFault) {
+	w.net.After(at, func() {
 		w.client.submitProgram(steadyJob(), &reprisev1.JobSpec{ArgsJson: `{"role": "` + role + `"}`, OnFault: onFault})
 		w.client.jobs[len(w.client.jobs)-1].ending = true
 	})
-	w.linger = 30 * time.Second
-	return w
 }
 
 // outcomes counts what the job has emitted, and the windows that were revoked.
@@ -105,7 +110,15 @@ func TestADrainOrAStallCostsAJobNothing(t *testing.T) {
 func TestWindowsThatPassBetweenTwoHoldersLeaveNoOutcomeUnknown(t *testing.T) {
 	t.Parallel()
 	w := rivalledWorld("short windows", reprisev1.OnFault_ON_FAULT_ABORT)
-	w.net.After(2*time.Second, func() { w.rivals.do(func() { w.rivals.machines[1].kill(); w.rivals.machines[2].kill() }) })
+	w.net.After(2*time.Second, func() {
+		w.rivals.do(func() {
+			for _, m := range w.rivals.machines {
+				if m != w.rivals.inCharge() {
+					m.kill()
+				}
+			}
+		})
+	})
 	w.befall(signalled, 3*time.Second, 5*time.Second)
 	for at := 10 * time.Second; at < 12*time.Second; at += 330 * time.Millisecond {
 		w.befall(signalled, at, 200*time.Millisecond)
@@ -142,7 +155,7 @@ func TestAHolderThatIsCutOffLetsGoBeforeItsStandbyTakesOver(t *testing.T) {
 		w := rivalledWorld("long", reprisev1.OnFault_ON_FAULT_RETRY)
 		w.befall(stalled, 3*time.Second, 25*time.Second)
 		if oneWay {
-			w.net.After(3001*time.Millisecond, func() { w.rivals.machines[0].hears = true })
+			w.net.After(3001*time.Millisecond, func() { w.rivals.inCharge().hears = true })
 		}
 		if mustKeepPromises(t, w); w.devices.taken["p0/q1"].incarnation == 1 {
 			t.Error("the standby has not had the device")
@@ -154,7 +167,7 @@ func TestAHolderThatIsCutOffLetsGoBeforeItsStandbyTakesOver(t *testing.T) {
 func TestTwoAgentsOnOneDeviceAreNoticed(t *testing.T) {
 	t.Parallel()
 	w := rivalledWorld("loop", reprisev1.OnFault_ON_FAULT_RETRY)
-	w.net.After(2*time.Second, func() { w.rivals.machines[0].driver.deaf = true })
+	w.net.After(2*time.Second, func() { w.rivals.inCharge().driver.deaf = true })
 	w.befall(stalled, 3*time.Second, 25*time.Second)
 	mustViolate(t, w, Containment, "p0/q1")
 }
@@ -184,4 +197,87 @@ func TestWindowsThatPassAfterADeadHoldersLeaseFailAtOnce(t *testing.T) {
 	if got[`"outcome_unknown"`] != 1 || got[`"window_ended"`] != 3 || got[`"ok"`] != 1 || len(w.devices.runs) != 1 {
 		t.Errorf("%d commands ran, and the job had %v", len(w.devices.runs), got)
 	}
+}
+
+func TestOnlyItsDeathExcusesAHolderFromItsReplies(t *testing.T) {
+	t.Parallel()
+	w := rivalledWorld("long", reprisev1.OnFault_ON_FAULT_ABORT)
+	w.start()
+	w.befall(frozen, 2*time.Second, 500*time.Millisecond)
+	w.befall(killed, 4*time.Second, time.Minute)
+	w.net.Run(3 * time.Second)
+	heard := w.rivals.inCharge().driver.heard
+	if heard.excused {
+		t.Error("a holder that lives is excused")
+	}
+	if w.net.Run(2 * time.Second); !heard.excused || w.rivals.inCharge() != nil {
+		t.Errorf("the dead holder is excused: %t, and in charge is %v", heard.excused, w.rivals.inCharge())
+	}
+}
+
+// The holder is cut off in an open window, and lets go 11 s later by its own clock. Meanwhile all clocks come to be ahead, and journal nodes restart.
+func TestALeapOfTimeShortensNoWaitForAHolder(t *testing.T) {
+	t.Parallel()
+	const cut = 3 * time.Second
+	for name, c := range map[string]struct {
+		at, ahead time.Duration
+		// At evictsAt, unless that is 0, another process starts, and not as a standby.
+		evictsAt           time.Duration
+		onlyLeaderRestarts bool
+	}{
+		"while a standby waits":      {at: 6 * time.Second, ahead: 5 * time.Second},
+		"past its window's end":      {at: 6 * time.Second, ahead: 3 * time.Minute},
+		"at a new leader":            {at: 6 * time.Second, ahead: 4500 * time.Millisecond, onlyLeaderRestarts: true},
+		"after a successor's start":  {at: 6 * time.Second, ahead: 5 * time.Second, evictsAt: cut + 100*time.Millisecond},
+		"before a successor's start": {at: 3500 * time.Millisecond, ahead: 3 * time.Minute, evictsAt: 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := rivalledWorld("loop", reprisev1.OnFault_ON_FAULT_RETRY)
+			w.befall(stalled, cut, 25*time.Second)
+			if c.evictsAt != 0 {
+				w.net.After(c.evictsAt, func() {
+					other := w.rivals.machines[slices.IndexFunc(w.rivals.machines, func(m *machine) bool { return m.holder == nil })]
+					w.rivals.do(func() { other.kill(); other.start(true) })
+				})
+			}
+			w.net.After(c.at-1500*time.Millisecond, func() { w.setClocks(c.ahead, w.machines()) })
+			var before int
+			w.net.After(c.at, func() {
+				before = len(w.devices.runs)
+				w.clocks.skipped, w.calm = c.ahead, false // In a calm run, no agent may be behind.
+				for i, m := range w.journals {
+					if i == 0 || !c.onlyLeaderRestarts {
+						m.Kill()
+						m.Start()
+					}
+				}
+			})
+			if c.ahead > time.Minute { // The first job's window is over.
+				w.submitSteady(c.at+2*time.Second, "loop", reprisev1.OnFault_ON_FAULT_RETRY)
+			}
+			var after int
+			w.net.After(cut+17*time.Second, func() { after = len(w.devices.runs) })
+			if mustKeepPromises(t, w); after <= before+10 {
+				t.Errorf("%d commands had run at the restart, and %d by 17 s after the cut", before, after)
+			}
+		})
+	}
+}
+
+// The planted bug loses all replies from the first holder's drain on. In some seeds no job asks for one after that.
+func TestASuccessorIsOwedTheRepliesToItsOwnResults(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w := newWorld(seed, nil)
+		w.calm, w.rivalled = true, true
+		w.befall(drained, 2*time.Second, time.Second)
+		w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+			return to.Node != w.agents[0].ID() || !bringsReplies(msg) || w.rivals.handovers == 0
+		})
+		if slices.ContainsFunc(w.run().Violations, func(v Violation) bool { return strings.Contains(v.Detail, "replies never came") }) {
+			return
+		}
+	}
+	t.Error("the planted bug went unnoticed")
 }

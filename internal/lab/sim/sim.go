@@ -80,6 +80,7 @@ type Coverage struct {
 	Undone       int `json:"calls_undone"`
 	Refused      int `json:"requests_refused"`
 	Repeats      int `json:"accepted_requests_repeated"`
+	Foreseen     int `json:"commits_counted_by_other_lanes"`
 }
 
 // Add sums the coverage of runs.
@@ -114,6 +115,7 @@ func (c *Coverage) Add(other Coverage) {
 	c.Undone += other.Undone
 	c.Refused += other.Refused
 	c.Repeats += other.Repeats
+	c.Foreseen += other.Foreseen
 }
 
 // Run runs one seed. log, if not nil, receives the faults and the nodes' logs.

@@ -51,11 +51,14 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 				if result := Run(seed, nil); len(result.Violations) > 0 {
 					t.Error(result.Violations)
 				}
-				// Most of these failed before any agent had rivals, which change the play.
-				if w := newWorld(seed, nil); w.hasRivals() {
-					w.unrivalled = true
-					if result := w.run(); len(result.Violations) > 0 {
-						t.Error("without rivals:", result.Violations)
+				// Most of these failed before seeds drew rivals, distance or floods, each of which changes the play.
+				for name, takeAway := range map[string]func(*world) (had bool){
+					"rivals":   func(w *world) (had bool) { had, w.unrivalled = w.hasRivals(), true; return had },
+					"distance": func(w *world) (had bool) { had, w.distant = w.distant, false; return had },
+					"floods":   func(w *world) (had bool) { had, w.unflooded = w.floods(), true; return had },
+				} {
+					if w := newWorld(seed, nil); takeAway(w) && len(w.run().Violations) > 0 {
+						t.Errorf("without %s: %v", name, w.result.Violations)
 					}
 				}
 			})

@@ -44,12 +44,6 @@ func (w *world) skew(settings *lane.Settings) {
 		return true
 	})
 	settings.Limits, settings.Cores = limits, 1
-	settings.Pretended = func(id model.LaneID) int {
-		if heavy(uint32(id)) {
-			return int(limits.BytesPerS)
-		}
-		return 0
-	}
 }
 
 // checkSteering holds the jobs' numbers against the journal's word of load. A number may be skipped only
@@ -83,14 +77,20 @@ func (w *world) checkSteering(p *past) {
 	}
 	var schedule *reprisev1.Job
 	var open model.Epoch
+	var second model.Time
 	for _, in := range p.inputs[model.ControlLane] {
 		if in.Kind != model.KindControl {
 			continue
 		}
-		// A study's schedule takes a number at the first seal of each second.
+		// A study's schedule takes a number at the first undoubted seal of each second.
 		for ; open < in.in; open++ {
-			if schedule != nil && uint64(open) > schedule.StartEpoch && p.times[open-1]/model.Time(time.Second) > p.times[open-2]/model.Time(time.Second) {
-				last = number(schedule, p.lanes[open-1], p.times[open-1])
+			if schedule == nil || uint64(open) < schedule.StartEpoch {
+				continue
+			}
+			if now := p.times[open-1] / model.Time(time.Second); uint64(open) == schedule.StartEpoch {
+				second = now
+			} else if now > second && !p.doubted[open-1] {
+				second, last = now, number(schedule, p.lanes[open-1], p.times[open-1])
 			}
 		}
 		control, now := must[journalpb.Control](in.Body), p.times[in.in-1]

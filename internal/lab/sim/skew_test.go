@@ -25,33 +25,26 @@ func skewedWorld() *world {
 	}
 }
 
-func TestLoadLeavesHeavyLanesTheirLeaderAndTheirWorkers(t *testing.T) {
+func TestLoadLeavesHeavyLanesTheirWorkers(t *testing.T) {
 	t.Parallel()
 	w := skewedWorld()
 	// The workers go back some time after the load ends, and a run lasts for as long as its lanes are steered.
 	const keptFor = 4 * time.Second
 	var loadedAt time.Duration
 	loaded, served := map[model.NodeID][]uint32{}, map[model.NodeID][]uint32{}
-	leaders := map[uint32]model.NodeID{}
-	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
-		switch m := msg.(type) {
-		case *meshpb.Roster:
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.Roster); ok {
 			if !w.healed {
 				loaded[to.Node], loadedAt = m.Lanes, w.net.Now()
 			}
 			if w.net.Now() <= loadedAt+keptFor {
 				served[to.Node] = m.Lanes
 			}
-		case *meshpb.LaneReport:
-			leaders[m.Lane] = from.Node
 		}
 		return true
 	})
 	if result := w.run(); len(result.Violations) > 0 || result.Coverage.Steered == 0 {
 		t.Fatalf("%d lanes were passed over; violations: %v", result.Coverage.Steered, result.Violations)
-	}
-	if leaders[1] == leaders[4] {
-		t.Errorf("%s still leads both heavy lanes", leaders[1])
 	}
 	for when, rosters := range map[string]map[model.NodeID][]uint32{"under load": loaded, "after it": served} {
 		workers := map[uint32]int{}

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/test/tier"
 )
@@ -32,7 +35,7 @@ def main(args):
 func mustDelayNoRoute(t *testing.T, w *world) {
 	t.Helper()
 	const longest = 0.05
-	w.calm, w.crew, w.linger = true, 3, 8*time.Second
+	w.calm, w.crew, w.linger = true, max(3, w.crew), 8*time.Second
 	program := compiled("calling.star", []byte(callingLoop))()
 	w.net.After(time.Second, func() {
 		for range 4 {
@@ -69,6 +72,25 @@ func TestOneSlowOrDeadWorkerOfThreeDelaysNoRoute(t *testing.T) {
 				mustDelayNoRoute(t, w)
 			})
 		}
+	}
+}
+
+func TestALateWorkerIsReplacedBeforeItsTwinDies(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for _, delay := range []time.Duration{70 * time.Millisecond, 200 * time.Millisecond} {
+		w, running := newWorld(1, nil), []model.NodeID{}
+		w.crew = 10
+		w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+			m, _ := msg.(*meshpb.Assignments)
+			if from.Port == actor.LanePort(1) && w.net.Now() > 2*time.Second && len(m.GetShards()) == model.ShardsPerLane && !slices.Contains(running, to.Node) {
+				running = append(running, to.Node)
+			}
+			return true
+		})
+		w.net.After(3*time.Second, func() { w.net.Node(running[0]).SendDelay = delay })
+		w.net.After(8*time.Second, func() { w.net.Node(running[1]).Crash() })
+		mustDelayNoRoute(t, w)
 	}
 }
 

@@ -92,7 +92,9 @@ func (w *world) checkStudy(p *past) {
 				continue
 			} else if source.GetIndex() != uint64(i) || source.GetResult().GetJson() != results[i] {
 				w.violated(Delivery, "job %d took %s as result %d, from %v", id, results[i], i, source)
-			} else if slices.ContainsFunc(source.Faults, func(fault uint64) bool { return !slices.Contains(job.Faults, fault) && p.changedBy(fault, source) }) {
+			} else if slices.ContainsFunc(source.Faults, func(fault uint64) bool {
+				return !slices.Contains(job.Faults, fault) && (began[from].PassesOnLateFaults() || p.changedBy(fault, source))
+			}) {
 				w.violated(Containment, "job %d has the faults %v, and took a result from job %d, which has %v", id, job.Faults, from, source.Faults)
 			}
 			w.result.Coverage.Taken++
@@ -118,7 +120,7 @@ func (w *world) checkSeconds(schedule *reprisev1.Job) {
 	}
 }
 
-// changedBy reports whether a fault arose while a job ran. A lapse or an outvoted copy may be told of after its end.
+// changedBy reports whether a fault arose while a job ran. Earlier rules pass on no other.
 func (p *past) changedBy(fault uint64, job *reprisev1.Job) bool {
 	return slices.ContainsFunc(p.faults, func(f *reprisev1.Fault) bool { return f.Id == fault && f.Epoch < job.EndEpoch })
 }

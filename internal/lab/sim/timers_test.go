@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane"
+	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
 var clockJob = compiled("clock.star", []byte("def main(args):\n    return [recv() and now() for _ in range(5)]\n"))
@@ -14,7 +17,30 @@ var clockJob = compiled("clock.star", []byte("def main(args):\n    return [recv(
 // Each message comes at another point of an idle epoch. A clock that is old would end a timer early by as much.
 func TestAMessageThatEndsIdlenessMeetsAFreshClock(t *testing.T) {
 	t.Parallel()
-	w := cast(0, nil)
+	mustMeetFreshClocks(t, cast(0, nil), 0.1)
+}
+
+// The lane rests, and so has its markers late, while the reports of all keep epochs short.
+func TestAMessageThatWakesALaneOfABusyClusterMeetsAFreshClock(t *testing.T) {
+	t.Parallel()
+	w, markers, messages := cast(0, nil), 0, 0
+	w.tune = func(s *lane.Settings) { s.Epoch = 10 * time.Millisecond }
+	w.tamper = append(w.tamper, func(_, _ actor.Addr, msg any) bool {
+		switch m := msg.(type) {
+		case *meshpb.LaneReport:
+			m.Busy = true
+		case *meshpb.Markers:
+			markers, messages = markers+len(m.Entries), messages+1
+		}
+		return true
+	})
+	if mustMeetFreshClocks(t, w, 0.03); markers < 2*messages {
+		t.Errorf("%d markers took %d messages", markers, messages)
+	}
+}
+
+func mustMeetFreshClocks(t *testing.T, w *world, within float64) {
+	t.Helper()
 	w.start()
 	w.net.Run(time.Second)
 	var job *clientJob
@@ -39,7 +65,7 @@ func TestAMessageThatEndsIdlenessMeetsAFreshClock(t *testing.T) {
 	for i := range seen {
 		ages[i] -= seen[i]
 	}
-	if slices.Max(ages)-slices.Min(ages) > 0.1 {
+	if slices.Max(ages)-slices.Min(ages) > within {
 		t.Errorf("the clock was behind by %.2f s", ages)
 	}
 }

@@ -59,8 +59,9 @@ type world struct {
 	forgetful []*journalMachine
 
 	client *client
-	// flood is nil in a run that has none.
-	flood *flood
+	// flood is nil in a run that has none. unflooded has it so whatever the seed.
+	flood     *flood
+	unflooded bool
 	// operator is nil in a run whose topology stays the same.
 	operator *operator
 	growth   *growth
@@ -96,7 +97,11 @@ type world struct {
 	// badJournal is the one journal node whose memory may be bad, once it is drawn.
 	badJournal model.NodeID
 	outputs    []*meshpb.Output
-	heard      [providers]heardReplies
+	// heard is of each provider's latest driver, and everHeard of all drivers.
+	heard     [providers]*heardReplies
+	everHeard []*heardReplies
+	// distant machines are far enough apart for shortcuts.
+	distant bool
 	// unbudgeted stands for a bug that leaves crossings out of the workers' accounts.
 	unbudgeted bool
 	// misread, if set, stands for a bug between the journal and its readers.
@@ -116,7 +121,7 @@ type journalMachine struct {
 }
 
 func newWorld(seed uint64, log *slog.Logger) *world {
-	w := &world{seed: seed, net: simnet.New(seed), log: slog.New(slog.DiscardHandler), rules: foundingRules(seed)}
+	w := &world{seed: seed, net: simnet.New(seed), log: slog.New(slog.DiscardHandler), rules: foundingRules(seed), distant: drawsDistant(seed)}
 	if log != nil {
 		w.log, w.net.Log = log, log
 	}
@@ -130,6 +135,7 @@ func newWorld(seed uint64, log *slog.Logger) *world {
 		if w.journal.checkConsensus(from, to, msg); !w.passes(from, to, msg) {
 			return false
 		}
+		w.journal.checkSavedLogs(from, msg)
 		w.journal.noteOffer(to, msg)
 		w.noteOutputs(msg)
 		w.flood.noteSent(from, to, msg)
@@ -160,7 +166,7 @@ func (w *world) start() {
 		id := model.NodeOf(model.Journal, i+1)
 		nodes[i] = &journalpb.JournalNode{Id: uint32(id), MeshAddress: fmt.Sprint(id, ":", i)}
 	}
-	lanes := pick(w.rand, 1, 2, 2, 3)
+	lanes := w.setApart(pick(w.rand, 1, 2, 2, 3))
 	if w.skewed() {
 		lanes = skewedLanes
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/usertext"
+	"github.com/reprise-grid/reprise/internal/script/packages"
 )
 
 // FileName is the usual name of the file.
@@ -38,6 +39,9 @@ type Cluster struct {
 	Semantics uint32 `toml:"semantics,omitempty"`
 
 	Workers int `toml:"workers" comment:"How many workers it was founded with. Any node with a worker's certificate can join."`
+
+	// FixedLanes keeps the cluster from adding lanes as its load grows.
+	FixedLanes bool `toml:"fixed_lanes,omitempty"`
 
 	Epoch           Duration `toml:"epoch,omitempty"`
 	CheckpointEvery Duration `toml:"checkpoint_every,omitempty"`
@@ -59,6 +63,9 @@ type Cluster struct {
 	ScrubEvery Duration `toml:"scrub_every,omitempty"`
 	// ReplaceAfter is how long a journal node is silent before its replicas move; 0 means the default.
 	ReplaceAfter Duration `toml:"replace_after,omitempty"`
+	// PackageIndex has the packages that runners install for scripts. It is off, as only the operator knows whose code to trust:
+	// set it once researchers need packages that no environment has (journal/packages.md).
+	PackageIndex string `toml:"package_index,omitempty"`
 	// Metrics is where each node serves metrics and health checks; empty means a free port on loopback.
 	Metrics string `toml:"metrics,omitempty"`
 
@@ -96,6 +103,8 @@ type Agent struct {
 	Analog   int                `toml:"analog"`
 	Qubits   int                `toml:"qubits,omitempty"`
 	Settings map[string]float64 `toml:"settings,omitempty"`
+	// Aer, if set, is a Python with Qiskit Aer. That then simulates the agent's one quantum device, and the agent has no others.
+	Aer string `toml:"aer,omitempty"`
 }
 
 // Duration is written like "10ms". It is a struct, as the decoder would take a bare number for an integer type's nanoseconds.
@@ -177,7 +186,7 @@ func (c *Cluster) validate() error {
 		seen[name] = true
 		return nil
 	}
-	errs := []error{c.checkZones(), c.SignOn.check()}
+	errs := []error{c.checkZones(), c.SignOn.check(), packages.CheckIndex(c.PackageIndex)}
 	if _, _, err := net.SplitHostPort(c.Metrics); c.Metrics != "" && err != nil {
 		errs = append(errs, fmt.Errorf(`metrics must be like ":7402" or "10.0.0.5:7402": %w`, err))
 	}
@@ -188,6 +197,9 @@ func (c *Cluster) validate() error {
 	}
 	for _, a := range c.Agents {
 		errs = append(errs, named(a.Name, model.Agent))
+		if a.Aer != "" && (a.Quantum != 1 || a.Analog != 0 || a.Qubits != 0 || len(a.Settings) > 0) {
+			errs = append(errs, fmt.Errorf("%s has aer, so give it quantum = 1, and no analog, qubits or settings", a.Name))
+		}
 	}
 	return errors.Join(errs...)
 }

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A lane's leader is held back by its link, and its followers' links are used too. More lanes than this only add packets.
-	machinesPerLane = 3
+	// Separate machines begin with at most firstLanes, and add more as the load needs them.
+	firstLanes = 8
 	// From heavyBytesPerS, followers on separate machines share the sending. Alone, a leader of five replicas would soon fill a gigabit link.
 	heavyBytesPerS = 12 << 20
 	// On one machine there is no link. A lane is good for the work of coresPerLane, and a node leads one at most.
@@ -26,7 +26,7 @@ func (j Journal) OnLoopback() bool {
 	return j.Host() == "localhost" || net.ParseIP(j.Host()).IsLoopback()
 }
 
-// DefaultLanes returns how many data lanes suit those journal nodes and that many workers, given the cores of this machine.
+// DefaultLanes returns with how many data lanes those journal nodes and that many workers begin, given the cores of this machine.
 func DefaultLanes(journals []Journal, workers, cores int) int {
 	machines := map[string]bool{}
 	for _, j := range journals {
@@ -38,7 +38,8 @@ func DefaultLanes(journals []Journal, workers, cores int) int {
 	return LanesOnMachines(len(machines), workers)
 }
 
-// LanesOnMachines is DefaultLanes for journal nodes on that many separate machines.
+// LanesOnMachines is DefaultLanes for journal nodes on that many separate machines. A lane is quickest on three workers, and a
+// running job cannot move, so every three get a lane. Six machines get two in any case, as a sudden load could fill one leader's link.
 func LanesOnMachines(machines, workers int) int {
-	return max(placement.LanesFor(workers), machines/machinesPerLane)
+	return max(1, min(machines/3, 2), min(workers/placement.Copies, machines, firstLanes))
 }

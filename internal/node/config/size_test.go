@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestLanesFollowTheMachines(t *testing.T) {
+func TestAClusterBeginsWithFewLanes(t *testing.T) {
 	for _, c := range []struct {
 		address            string
 		nodes, cores, want int
@@ -16,7 +16,7 @@ func TestLanesFollowTheMachines(t *testing.T) {
 		{"localhost:%d", 3, 48, 2},
 		{"[::1]:%d", 3, 128, 3},
 		{"j%d.example.org:7401", 5, 64, 1},
-		{"j%d.example.org:7401", 48, 2, 16},
+		{"j%d.example.org:7401", 48, 2, 2},
 		{"j.example.org:%d", 9, 64, 1},
 	} {
 		var journals []Journal
@@ -29,10 +29,10 @@ func TestLanesFollowTheMachines(t *testing.T) {
 	}
 }
 
-func TestLanesSufficeForTheWorkers(t *testing.T) {
-	for workers, want := range map[int]int{2: 1, 48: 1, 49: 2, 395: 9} {
-		if got := DefaultLanes([]Journal{{Mesh: "j.example.org:7401"}}, workers, 8); got != want {
-			t.Errorf("%d workers get %d lanes, want %d", workers, got, want)
+func TestWorkersSetTheFirstLanes(t *testing.T) {
+	for _, c := range []struct{ machines, workers, want int }{{1, 395, 1}, {5, 4, 1}, {24, 4, 2}, {5, 24, 5}, {10, 24, 8}, {43, 21, 7}, {24, 376, 8}} {
+		if got := LanesOnMachines(c.machines, c.workers); got != c.want {
+			t.Errorf("%d journal machines and %d workers begin with %d lanes, want %d", c.machines, c.workers, got, c.want)
 		}
 	}
 }

@@ -137,6 +137,19 @@ func (c *Cluster) appendJournal(j Journal) error {
 	return usertext.Append(c.Path(), "\n"+string(table))
 }
 
+// AddAgent issues the credentials of an agent with simulated devices, and appends it to the file.
+func (c *Cluster) AddAgent(a Agent, provider string) error {
+	table, err := toml.Marshal(map[string][]Agent{"agent": {a}})
+	if err != nil {
+		return err
+	}
+	if err := c.Issue(pki.Identity{Node: ID(a.Name), Provider: provider}); err != nil {
+		return err
+	}
+	c.Agents = append(c.Agents, a)
+	return c.alone(func() error { return usertext.Append(c.Path(), "\n"+string(table)) })
+}
+
 // removedEnding marks, in the credentials folder, a name that cannot be used again.
 const removedEnding = "removed"
 

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 )
 
 // ClocksAhead returns what a running cluster says of clocks that it has yet to follow, if it answers.

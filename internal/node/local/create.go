@@ -20,11 +20,13 @@ type Shape struct {
 	// Providers names the providers of simulated devices. Each gets two quantum devices and an analog one.
 	Providers              []string
 	Epoch, CheckpointEvery time.Duration
-	Archive                string
+	Archive, PackageIndex  string
 	// Agent, if set, returns a provider's agent in place of the usual one. It is called in the order of Providers.
 	Agent func(provider string, usual config.Agent) config.Agent
 	// Apart says that the nodes stand for separate machines, as when delays are put between them.
 	Apart bool
+	// MayGrow lets the cluster add lanes although Lanes is given.
+	MayGrow bool
 }
 
 // DefaultProviders are those that `reprise up` starts.
@@ -38,8 +40,8 @@ func (s Shape) Config(journals []config.Journal) *config.Cluster {
 	}
 	c := &config.Cluster{
 		Journals: journals, Lanes: cmp.Or(s.Lanes, lanes), Replicas: cmp.Or(s.Replicas, min(3, len(journals))), Workers: cmp.Or(s.Workers, 3),
-		FirstRunners: s.Runners,
-		Epoch:        config.Duration{Duration: s.Epoch}, CheckpointEvery: config.Duration{Duration: s.CheckpointEvery}, Archive: s.Archive,
+		FirstRunners: s.Runners, PackageIndex: s.PackageIndex, FixedLanes: s.Lanes != 0 && !s.MayGrow && len(journals) > 0 && !journals[0].OnLoopback(),
+		Epoch: config.Duration{Duration: s.Epoch}, CheckpointEvery: config.Duration{Duration: s.CheckpointEvery}, Archive: s.Archive,
 	}
 	for i, provider := range s.Providers {
 		agent := config.Agent{Name: model.NodeOf(model.Agent, i+1).String(), Quantum: 2, Analog: 1}

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 

@@ -180,3 +180,15 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// Scratch is for a file that need never reach the disk, so that its writer does not wait for that.
+func Scratch(f File) File {
+	if file, is := f.(osFile); is {
+		return scratchFile{file}
+	}
+	return f
+}
+
+type scratchFile struct{ osFile }
+
+func (f scratchFile) WriteAt(data []byte, at int64) (int, error) { return f.File.WriteAt(data, at) }

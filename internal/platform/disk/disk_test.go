@@ -171,3 +171,23 @@ func TestFullFlipRestoreAndWipe(t *testing.T) {
 		t.Errorf("%q after Restore and %q after Wipe", restored, wiped)
 	}
 }
+
+func TestALargeWriteAtAnyOffsetIsWhole(t *testing.T) {
+	dir, err := OpenDir(t.TempDir())
+	check(t, err)
+	defer dir.Close()
+	f, err := dir.Create("a")
+	check(t, err)
+	defer f.Close()
+	var want []byte
+	for i, size := range []int{7, 1<<20 - 7, 1 << 19, 3<<20 + 1, 0} {
+		data := bytes.Repeat([]byte{byte(i), 1, 2}, size)[:size]
+		if n, err := f.WriteAt(data, int64(len(want))); err != nil || n != size {
+			t.Fatalf("wrote %d of %d bytes: %v", n, size, err)
+		}
+		want = append(want, data...)
+	}
+	if contents(dir, "a") != string(want) {
+		t.Error("the file has other bytes")
+	}
+}

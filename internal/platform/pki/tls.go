@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -176,13 +175,7 @@ func (c *Credentials) MeshServer() *tls.Config {
 	return following(func() *tls.Config {
 		config := c.serverConfig(tls.RequireAnyClientCert)
 		config.SessionTicketsDisabled = true
-		config.DynamicRecordSizingDisabled, config.NextProtos = true, meshProtocols
-		// An earlier release logs that it needs an upgrade only if the handshake fails, and is named here only if
-		// that succeeds. It dials several times a second, so chance gives it both.
-		if rand.IntN(2) == 0 {
-			config.NextProtos = SpokenProtocols
-		}
-		config.NextProtos = slices.Concat(config.NextProtos, []string{StandbyProtocol})
+		config.DynamicRecordSizingDisabled, config.NextProtos = true, slices.Concat(meshProtocols, []string{StandbyProtocol})
 		return config
 	})
 }

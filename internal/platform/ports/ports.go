@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"strings"
 	"sync"
+	"syscall"
 )
 
 const loopback = "127.0.0.1:"
@@ -33,10 +35,21 @@ func claim(address string, wanted func() bool) bool {
 
 // claimFree takes an address on which nothing listens either.
 func claimFree(address string) bool {
-	return claim(address, func() bool {
-		listener, err := net.Listen("tcp", address)
-		return err == nil && listener.Close() == nil
-	})
+	return claim(address, func() bool { return canBind(netip.MustParseAddrPort(address)) })
+}
+
+// canBind tries an address as a server would. No child may start meanwhile: it would hold the socket, and so the port, until its exec.
+// Package net cannot be used, since it takes the same lock on some systems.
+func canBind(address netip.AddrPort) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return false
+	}
+	defer syscall.Close(socket)
+	return syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil &&
+		syscall.Bind(socket, &syscall.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}) == nil
 }
 
 // Claim keeps loopback addresses from other clusters until this process ends, also while nothing listens there.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 )
 
 const (
@@ -15,10 +17,12 @@ const (
 	monitorSlack = int(500 * time.Microsecond)
 	// usualSlackVariable carries the slack of all other threads across the restart.
 	usualSlackVariable = "REPRISE_USUAL_TIMER_SLACK"
-	restoreEvery       = 50 * time.Millisecond
-	// A process that uses under 1/idleShare of a core starts few threads, and that pace would be most of its work.
-	idleShare, idleRestoreEvery = 50, time.Second
+	// A process that uses under 1/idleShare of a core starts few threads, and frequent restoring would be most of its work.
+	idleShare = 50
 )
+
+// restoreWaits grow only while the process is idle.
+var restoreWaits = backoff.Waits[time.Duration]{First: 50 * time.Millisecond, Most: time.Second}
 
 // Calm gives the monitor thread a long slack. That thread starts before any of the program's code, so Calm starts the program
 // again in the same process, once. Call it from an init function, which runs on the first thread, before the program has done anything.
@@ -45,14 +49,14 @@ func Calm() {
 // restoreSlack keeps timers prompt. Other threads inherit the long slack too, also later on, as the monitor
 // starts some of them. It matters only in a thread that waits for timers, and such a thread soon runs this loop.
 func restoreSlack(usual int) {
-	for wait, used := restoreEvery, processorTime(); ; {
+	for wait, used := restoreWaits.First, processorTime(); ; {
 		time.Sleep(wait)
 		setSlack(usual)
 		before := used
 		if used = processorTime(); (used-before)*idleShare < wait {
-			wait = min(2*wait, idleRestoreEvery)
+			wait = restoreWaits.After(wait)
 		} else {
-			wait = restoreEvery
+			wait = restoreWaits.First
 		}
 	}
 }

@@ -196,6 +196,17 @@ func (j *Journal) arrivals(lane *Lane) (arrived []model.Input) {
 	return arrived
 }
 
+// asEntry marks the crossings that are followed, as a lane's leader would.
+func asEntry(inputs []model.Input, inForce rules.Set) []model.Input {
+	later := map[model.CellID]bool{}
+	for i := range slices.Backward(inputs) {
+		if in := &inputs[i]; in.BetweenParts() && inForce.GathersCrossings() {
+			in.Followed, later[in.Cell] = later[in.Cell], true
+		}
+	}
+	return inputs
+}
+
 // Run adds that many epochs.
 func (j *Journal) Run(epochs int) {
 	for range epochs {
@@ -295,7 +306,7 @@ func (j *Journal) runCells(seal model.Seal, decisions []model.Input) {
 	}
 	for round := range roundsPerEpoch {
 		for _, lane := range j.Lanes[1:] {
-			for _, in := range j.arrivals(lane) {
+			for _, in := range asEntry(j.arrivals(lane), rules.Of(seal)) {
 				j.push(lane, in)
 			}
 			for _, s := range lane.shards {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // Seeking makes any source a history.Seeker, by reading everything and leaving out what it may.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"iter"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -113,6 +114,12 @@ func (c *command) endedEarly() bool {
 	return false
 }
 
+// isTimed reports whether the agent was asked to state the device's time among the results.
+func (c *command) isTimed() bool {
+	var request struct{ Timed bool }
+	return json.Unmarshal([]byte(c.request), &request) == nil && request.Timed
+}
+
 // fromCell reports whether an outcome with that error was the cell's own word, and not the device's.
 func fromCell(reason reprisev1.Reason) bool {
 	return reason != reprisev1.Reason_REASON_UNSPECIFIED && reason != reprisev1.Reason_REASON_DEVICE_ERROR && reason != reprisev1.Reason_REASON_DEVICE_TIMEOUT
@@ -135,8 +142,9 @@ func (c *command) describe(in model.CellID) *reprisev1.Command {
 	if c.settings != "" {
 		d.Settings = payload([]byte(c.settings), true)
 	}
+	isTimed := sync.OnceValue(c.isTimed) // A request may be large, and few commands state a time.
 	for item := range model.Items(c.streamed) {
-		if !isSettings(item) {
+		if !isSettings(item) && (!item.IsDeviceTime() || !isTimed()) {
 			d.Streamed = append(d.Streamed, payload(item.Payload, item.Flags&model.FlagJSON != 0))
 		}
 	}

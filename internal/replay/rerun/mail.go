@@ -144,7 +144,7 @@ func (p *part) stopHolding(from model.CellID) {
 // awaitsSender reports whether a recorded input is a crossing that another part has not sent yet, but still may.
 func (p *part) awaitsSender(in *model.Input) bool {
 	from := model.CellID(in.Source)
-	return in.Kind == model.KindCrossing && from.Job() == p.id.Job() && !p.stray[from] && len(p.held[from]) == 0
+	return in.BetweenParts() && !p.stray[from] && len(p.held[from]) == 0
 }
 
 // takePosted passes on the rerun's own crossing in place of a recorded one.
@@ -155,6 +155,7 @@ func (p *part) takePosted(recorded *model.Input) {
 		p.stopHolding(from)
 		return
 	}
+	held[0].Followed = recorded.Followed
 	if p.arrivals, p.idle, p.held[from] = append(p.arrivals, held[0]), false, held[1:]; len(held) == 1 {
 		delete(p.held, from)
 	}

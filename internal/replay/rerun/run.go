@@ -286,7 +286,16 @@ func (w *world) takeInputs(ctx context.Context, left [][]model.Input) error {
 		}
 		left, stuck = slices.DeleteFunc(left, func(inputs []model.Input) bool { return len(inputs) == 0 }), !moved
 	}
-	return err
+	// A changed program may not have sent the crossing that was to follow. An empty input takes its place.
+	for _, p := range w.parts {
+		if c := p.cell(); c != nil && c.Gathering() {
+			w.arrivals = append(w.arrivals, model.Input{Kind: model.KindClient, Cell: p.id})
+		}
+	}
+	if err != nil || len(w.arrivals) == 0 {
+		return err
+	}
+	return w.settle(ctx)
 }
 
 func (w *world) drainIfIdle() {

@@ -65,11 +65,11 @@ func (i *Isolation) prefix(p *Python, s *Script, sockets string) []string {
 	for _, folder := range s.scratch() {
 		mounts = append(mounts, []string{"--size", fmt.Sprint(s.MemoryMiB << 20), "--tmpfs", folder})
 	}
-	return slices.Concat(i.view(p, mounts), noMounts, []string{"--", "/bin/sh", "-c", `/bin/cp -R /submitted/. "$0" && cd "$0" && exec "$@"`, s.Dir})
+	return slices.Concat(i.view(p, s, mounts), noMounts, []string{"--", "/bin/sh", "-c", `/bin/cp -R /submitted/. "$0" && cd "$0" && exec "$@"`, s.Dir})
 }
 
 // view begins a command of bubblewrap under which a script sees only the system's programs, its Python and those mounts.
-func (i *Isolation) view(p *Python, own [][]string) []string {
+func (i *Isolation) view(p *Python, s *Script, own [][]string) []string {
 	closed := []string{"--remount-ro", "/proc", "--remount-ro", "/dev", "--remount-ro", "/"}
 	folders := slices.Concat(system, i.Shown, []string{p.library})
 	mounts := linksTo(p.executable, folders)
@@ -88,7 +88,9 @@ func (i *Isolation) view(p *Python, own [][]string) []string {
 		}
 	}
 	// A folder is mounted before those in it.
-	mounts = append(mounts, own...)
+	if mounts = append(mounts, own...); s.Packages != "" {
+		mounts = append(mounts, []string{"--ro-bind", s.Packages, s.Packages})
+	}
 	slices.SortStableFunc(mounts, func(a, b []string) int { return cmp.Compare(len(a[len(a)-1]), len(b[len(b)-1])) })
 	return slices.Concat([]string{"bwrap"}, apart, slices.Concat(mounts...), closed)
 }
@@ -149,6 +151,8 @@ type Installation struct {
 	// Kind is the same for two that have the same version, architecture, packages and tuning.
 	Kind    string   `json:"kind"`
 	Folders []string `json:"folders"`
+	// Paths are those of them in which it looks for packages, in order.
+	Paths []string `json:"paths"`
 }
 
 const describe = `import hashlib, json, os, sys
@@ -164,7 +168,7 @@ for prefix in (sys.prefix, sys.base_prefix):
     parts = [os.path.join(prefix, each) for each in ("bin", "lib", "lib64", "libexec", "include", "share", "pyvenv.cfg")]
     # Conda builds the real path into its libraries, and Python may have been started through a link.
     folders += [prefix, os.path.realpath(prefix)] if os.path.isdir(os.path.join(prefix, "conda-meta")) else [p for p in parts if not p.endswith(".local/share")]
-print(json.dumps(dict(kind=kind, folders=sorted(set(folders)), executable=sys.executable)))
+print(json.dumps(dict(kind=kind, folders=sorted(set(folders)), paths=paths, executable=sys.executable)))
 `
 
 // Describe asks the interpreter about itself. If that was a wrapper, p is the real one afterwards.

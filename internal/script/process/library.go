@@ -2,17 +2,20 @@ package process
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 	"github.com/reprise-grid/reprise/python"
 )
 
@@ -39,6 +42,7 @@ main()
 func libraryFiles() (map[string][]byte, error) {
 	files := map[string][]byte{
 		launcherName:                           []byte(launcher),
+		siteFolder + "/sitecustomize.py":       []byte(siteHook),
 		"reprise-0.dist-info/METADATA":         []byte("Metadata-Version: 2.1\nName: reprise\nVersion: 0\n"),
 		"reprise-0.dist-info/entry_points.txt": []byte("[qiskit.transpiler.translation]\nreprise = reprise.qiskit.plugin:Translation\n"),
 	}
@@ -79,6 +83,17 @@ func installLibrary() (string, error) {
 	return folder, err
 }
 
+// Command returns what runs the interpreter with this build's client, outside any job. That client cannot connect.
+func (p *Python) Command(ctx context.Context, args ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, p.executable, append([]string{"-P"}, args...)...)
+	command.Env = append(os.Environ(), p.searchPath(), "REPRISE_STANDALONE=1")
+	return command
+}
+
+func (p *Python) searchPath() string {
+	return "PYTHONPATH=" + strings.TrimSuffix(p.library+string(os.PathListSeparator)+os.Getenv("PYTHONPATH"), string(os.PathListSeparator))
+}
+
 // CacheFolder returns one in which no other user can put code.
 func CacheFolder() (string, error) {
 	if cache, err := os.UserCacheDir(); err == nil {
@@ -105,15 +120,5 @@ func WriteFile(folder, name string, fill func(io.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
-	if err != nil {
-		return err
-	}
-	if err = cmp.Or(fill(draft), draft.Close()); err == nil {
-		err = os.Rename(draft.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(draft.Name()) // The first failure says more.
-	}
-	return err
+	return replace.StreamUnsynced(path, func(draft *os.File) error { return fill(draft) })
 }

@@ -26,6 +26,6 @@ func (p *Python) sandbox(ctx context.Context, s *Script, scratch string) (prefix
 	for _, folder := range temporary {
 		mounts = append(mounts, []string{"--tmpfs", folder})
 	}
-	prefix = i.view(p, append(mounts, []string{"--bind", s.Dir, s.Dir}, []string{"--bind", scratch, scratch}))
+	prefix = i.view(p, s, append(mounts, []string{"--bind", s.Dir, s.Dir}, []string{"--bind", scratch, scratch}))
 	return append(prefix, "--chdir", s.Dir, "--"), append(i.environment(p), "HOME="+scratch, "TMPDIR="+scratch), nil
 }

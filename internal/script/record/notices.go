@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/reprise-grid/reprise/internal/script/notebook"
 )
 
 // NoticesName is the telemetry that holds Notices. Each has all that the earlier ones had.
@@ -21,6 +23,8 @@ type Notices struct {
 	UnkeptOmitted int      `json:"unkept_omitted,omitempty"`
 	// UnusedOutcomes counts those of the job that it continues which it did not borrow.
 	UnusedOutcomes uint32 `json:"unused_outcomes,omitempty"`
+	// Awaited says why the script cannot start yet.
+	Awaited string `json:"awaited,omitempty"`
 	// AtEnd says that they were read from the script's End.
 	AtEnd bool `json:"-"`
 }
@@ -32,6 +36,9 @@ type Unkept struct {
 }
 
 func (u Unkept) String() string {
+	if notebook.Is(u.Name) {
+		return fmt.Sprintf("the notebook %.300q was not kept: %.300s", u.Name, u.Why)
+	}
 	return fmt.Sprintf("its runner did not keep %.300q: %.300s", u.Name, u.Why)
 }
 
@@ -50,6 +57,9 @@ func UnrecordedWarning(names ...string) string {
 
 // Warnings puts them into words, of a bounded size.
 func (n *Notices) Warnings() (warnings []string) {
+	if n.Awaited != "" {
+		warnings = append(warnings, fmt.Sprintf("its runner waits, since %.500s", n.Awaited))
+	}
 	if len(n.Unrecorded) > 0 {
 		warnings = append(warnings, UnrecordedWarning(n.Unrecorded...))
 	}

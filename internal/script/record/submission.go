@@ -19,8 +19,11 @@ const (
 	DefaultSeconds     = 24 * 60 * 60
 )
 
+// InstallingMark follows an environment's name where a runner offers it with any packages of its index added.
+const InstallingMark = "+packages"
+
 // programFiles make up the program of a script's job.
-var programFiles = []string{"script.star", "session.star", "flights.star", "windows.star", "sweeps.star"}
+var programFiles = []string{"script.star", "session.star", "clocks.star", "flights.star", "windows.star", "sweeps.star"}
 
 // Planned reports whether a job is an array or a schedule, or waits for others.
 func Planned(spec *reprisev1.JobSpec) bool {
@@ -45,6 +48,7 @@ func IsRepeatOf(request *reprisev1.SubmitRequest, job *reprisev1.JobSpec) bool {
 // Submission returns the request for a script's job.
 func Submission(m Manifest, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, error) {
 	m.Hosted, m.Planned = spec.GetHosting() != nil, Planned(spec)
+	m.InArray = spec.GetArray() != nil && len(m.Requirements) > 0
 	var source strings.Builder
 	for _, name := range programFiles {
 		text, err := python.Source.ReadFile("src/reprise/" + name)
@@ -53,7 +57,7 @@ func Submission(m Manifest, spec *reprisev1.JobSpec) (*reprisev1.SubmitRequest, 
 		}
 		fmt.Fprintf(&source, "%s\n", text)
 	}
-	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(m.Main, ".py")}
+	whole := &reprisev1.JobSpec{Name: strings.TrimSuffix(strings.TrimSuffix(m.Main, ".py"), ".ipynb")}
 	proto.Merge(whole, spec)
 	args, err := json.Marshal(Args{Script: &m})
 	if whole.ArgsJson = string(args); m.Given != "" {

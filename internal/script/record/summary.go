@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/script/notebook"
 )
 
 // script.proto states these limits.
@@ -63,7 +64,8 @@ func AddSources(script *reprisev1.Script, fetch func(sha256 string, size int64) 
 			continue
 		}
 		if content, err := fetch(f.Sha256, int64(f.Size)); err == nil {
-			f.Text, left = sourceText(content), left-f.Size
+			code, _ := notebook.CodeOf(f.Name, content) // One that cannot be read shows nothing.
+			f.Text, left = sourceText([]byte(code)), left-f.Size
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package runner
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/script/packages"
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -21,6 +24,9 @@ type Settings struct {
 	Environments map[string]string
 	// Owner is the one researcher whose scripts it takes if it has no sandbox.
 	Owner string
+	// PackageIndex, if set, has the packages that scripts may ask for. PackageCacheMiB bounds those that it keeps.
+	PackageIndex    string
+	PackageCacheMiB uint32
 }
 
 type environment struct {
@@ -32,6 +38,13 @@ type environment struct {
 func (r *Runner) survey(ctx context.Context) error {
 	hash := pki.HashToken(r.secret)
 	r.offer = &journalpb.RunnerOffer{Node: r.Node, Started: time.Now().UnixNano(), SecretHash: hash[:], Cores: r.Cores, MemoryMib: r.MemoryMiB}
+	var err error
+	r.installer, err = packages.NewInstaller(r.PackageIndex, r.PackageFolder, cmp.Or(int64(r.PackageCacheMiB), packages.DefaultCacheMiB))
+	if errors.Is(err, packages.ErrNoUV) {
+		r.Log.Warn("this runner installs no packages", "error", err)
+	} else if err != nil {
+		return err
+	}
 	interpreters := map[string]string{record.DefaultEnvironment: ""} // the python3 on the PATH
 	maps.Copy(interpreters, r.Environments)
 	for _, name := range slices.Sorted(maps.Keys(interpreters)) {
@@ -42,8 +55,10 @@ func (r *Runner) survey(ctx context.Context) error {
 		}
 		switch {
 		case err == nil:
-			r.environments[name] = found
-			r.offer.Environments = append(r.offer.Environments, &journalpb.RunnerEnvironment{Name: name, Kind: found.Kind})
+			r.add(name, found)
+			if r.installer != nil {
+				r.add(name+record.InstallingMark, found)
+			}
 		case interpreters[name] != "":
 			return fmt.Errorf("the environment %q: %w", name, err)
 		default:
@@ -57,6 +72,11 @@ func (r *Runner) survey(ctx context.Context) error {
 	return nil
 }
 
+func (r *Runner) add(name string, e environment) {
+	r.environments[name] = e
+	r.offer.Environments = append(r.offer.Environments, &journalpb.RunnerEnvironment{Name: name, Kind: e.Kind})
+}
+
 // Offers puts what the runner offers into words.
 func (r *Runner) Offers() string {
 	names := strings.Join(slices.Sorted(maps.Keys(r.environments)), ", ")
@@ -64,6 +84,9 @@ func (r *Runner) Offers() string {
 		names = "none, as it found no Python 3.11"
 	}
 	text := fmt.Sprintf("%d cores, %d MiB; environments: %s", r.Cores, r.MemoryMiB, names)
+	if r.PackageIndex != "" && r.installer == nil {
+		text += "; no uv, so it installs no packages"
+	}
 	if r.offer.OnlyFor != "" {
 		text += "; no sandbox, so only for " + r.offer.OnlyFor
 	}

@@ -1,6 +1,6 @@
 // Package runner runs the scripts that the grid has placed on this node.
 //
-// A runner keeps nothing. It tells a journal node its whole state, is told which turns are its own, and starts or ends scripts to match.
+// A runner keeps nothing but a cache. It tells a journal node its whole state, is told which turns are its own, and starts or ends scripts to match.
 package runner
 
 import (
@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/script/packages"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const (
@@ -34,6 +37,8 @@ type Config struct {
 	// Folder is for the scripts' own, and is emptied. Secrets are folders that no script may see.
 	Folder  string
 	Secrets []string
+	// PackageFolder has the cache of scripts' packages, which outlasts a restart.
+	PackageFolder string
 	// Poll asks one journal node, and after a failure, another.
 	Poll func(context.Context, *journalpb.RunnerPoll) (*journalpb.Placements, error)
 	// Connect returns a new client that has a token.
@@ -47,6 +52,7 @@ type Runner struct {
 	secret       string
 	offer        *journalpb.RunnerOffer
 	environments map[string]environment
+	installer    *packages.Installer
 	// turns has each job's, until it is over and the grid has let it go.
 	turns map[uint64]*turn
 	// offered are those that it accepts, and starts once the grid has that on record. So a script that kills it is known to have begun.
@@ -70,8 +76,10 @@ func (r *Runner) Running() int { return int(r.running.Load()) }
 
 // Run serves until the context ends. It then ends its scripts, and hands them back.
 func (r *Runner) Run(ctx context.Context) {
-	for _, e := range r.environments {
-		r.tasks.Go(func() { e.python.Precompile(ctx) })
+	for name, e := range r.environments {
+		if !strings.HasSuffix(name, record.InstallingMark) {
+			r.tasks.Go(func() { e.python.Precompile(ctx) })
+		}
 	}
 	var (
 		saved          *journalpb.RunnerReport

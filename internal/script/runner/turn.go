@@ -87,7 +87,7 @@ func (r *Runner) take(ctx context.Context, t *turn) error {
 		return fmt.Errorf("its runner no longer has the environment %q", s.Needs.Environment)
 	}
 	hosted := script.Hosted{
-		Turn: s.Turn, Folder: filepath.Join(folder, "work"), MemoryMiB: int64(s.Needs.MemoryMib), Cores: int(s.Needs.Cores),
+		Turn: s.Turn, Folder: filepath.Join(folder, "work"), Base: e.Installation, MemoryMiB: int64(s.Needs.MemoryMib), Cores: int(s.Needs.Cores),
 		Progress: func() { t.progressed.Store(true) },
 		LastTry:  s.Crashes+1 >= hosting.MaxCrashes,
 		TimeLeft: limit - time.Duration(s.Seconds)*time.Second,
@@ -103,7 +103,7 @@ func (r *Runner) take(ctx context.Context, t *turn) error {
 	if r.offer.OnlyFor == "" {
 		hosted.Isolation = &process.Isolation{Shown: e.Folders, Hidden: r.Secrets}
 	}
-	_, err = script.Run(ctx, api, job, nil, script.Options{Python: e.python.Executable(), Stdout: io.Discard, Stderr: io.Discard, Hosted: hosted})
+	_, err = script.Run(ctx, api, job, nil, script.Options{Python: e.python.Executable(), Stdout: io.Discard, Stderr: io.Discard, Hosted: hosted, Installer: r.installer})
 	return err
 }
 

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/reprise-grid/reprise/internal/platform/replace"
 )
 
 // keptBytes of a folder's files are copied, smallest first.
@@ -33,6 +35,9 @@ type baseline struct {
 	Kept map[string]copied
 	// Doubted has the names whose first content was never on this machine, each with what the user's folder had.
 	Doubted listing
+	// Unvouched has the files that the job may have found or written. IsOnlyOverwritten says that its Python built on none of them.
+	Unvouched         listing
+	IsOnlyOverwritten bool
 	// Private is the last copy that a start has run in.
 	Private string
 	// Earlier has the copies before that, with what their scripts wrote.
@@ -69,23 +74,12 @@ func loadBaseline(store string) (*baseline, error) {
 }
 
 func newBaseline(root, store string) *baseline {
-	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Publishing: map[string]bool{}, store: store}
+	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Unvouched: listing{}, Publishing: map[string]bool{}, store: store}
 }
 
 // save returns once the listing, and so the baseline, will outlast a power cut.
 func (b *baseline) save() error {
-	draft, err := os.CreateTemp(b.store, "draft")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	if err := cmp.Or(gob.NewEncoder(draft).Encode(b), draft.Sync(), draft.Close()); err != nil {
-		return err
-	} else if err := os.Rename(draft.Name(), filepath.Join(b.store, "listing")); err != nil {
-		return err
-	}
-	syncPath(b.store)
-	return nil
+	return replace.Stream(filepath.Join(b.store, "listing"), func(draft *os.File) error { return gob.NewEncoder(draft).Encode(b) })
 }
 
 // syncPath does what it can, since not every file system can sync a folder.
@@ -170,6 +164,8 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 		case isKept:
 			err, made[it] = writeCopy(to, io.NewSectionReader(pack, kept.Offset, it.Size), it.Look), to
 			_ = os.Lchown(to, -1, int(it.Group)) // The user may not be in it.
+		case now[name].Look == it.Look && b.Unvouched[name].exists():
+			err = copyFile(filepath.Join(b.Root, name), to, it.Look) // A change must not reach the user's.
 		case now[name].Look == it.Look:
 			err = linkOrCopy(filepath.Join(b.Root, name), to, it.Look)
 		case now[renamed[it.Inode]].Look == it.Look:

@@ -14,9 +14,9 @@ import (
 // First is what a job's record says of the files that it first found. By it a machine without the job's cache tells those from
 // the job's own work, in a folder that may have been moved or copied after a crash.
 type First struct {
-	// Prints are those of Workspace.Prints. An earlier release's record has none.
+	// Prints are those of Workspace.Prints. A job has none if an earlier release began it, or it began without a baseline.
 	Prints []byte
-	// Site is where the job found them, or could not list them.
+	// Site is where the job found them, or could not list them. It is empty if only runners have run the job.
 	Site
 	// Read names some that its script has read, and that the record lacks.
 	Read []string
@@ -58,12 +58,12 @@ func stateOfLarge(it version) uint32 {
 	return short(fmt.Sprint(it.Size, it.Modified/int64(time.Second)))
 }
 
-// Prints describes the baselines for First. A folder without one counts as empty.
+// Prints describes the baselines for First, unless one is missing or in doubt.
 func (w *Workspace) Prints() (prints []byte) {
 	var all []uint64
 	for _, r := range w.roots {
-		if !r.isKept {
-			continue
+		if !r.isVouchedFor() {
+			return nil
 		}
 		for name := range r.Files {
 			for _, each := range w.namesOf(filepath.Join(r.Root, name)) {
@@ -119,7 +119,10 @@ func (w *Workspace) keepToFirst(r *root, isKept bool) error {
 	first, moved := w.start.First.states(), w.mayHaveMoved()
 	if !isKept && w.start.First.Folder != "" && slices.Contains(moved, r.Root) {
 		return fmt.Errorf("%s cannot be compared with what the job first found, as it has over 100,000 files or the cache cannot take it; %s", r.Root, otherWays)
-	} else if !isKept || len(first) == 0 {
+	} else if !isKept || w.start.First.Folder == "" {
+		return nil
+	} else if len(first) == 0 {
+		w.distrust(r, moved)
 		return nil
 	}
 	lacking, strangers := maps.Clone(first), map[string]uint32{}

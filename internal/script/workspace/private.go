@@ -230,9 +230,9 @@ func (w *Workspace) Restored(path string, ranProgram bool) {
 	}
 }
 
-// IsAsIs reports whether a folder had to be taken as an earlier release left it.
+// IsAsIs reports whether a folder had to be taken as an earlier start may have left it.
 func (w *Workspace) IsAsIs() bool {
-	return slices.ContainsFunc(w.roots, func(r *root) bool { return r.isAsIs })
+	return slices.ContainsFunc(w.roots, func(r *root) bool { return r.isAsIs || len(r.Unvouched) > 0 })
 }
 
 // Misses notes that the script has failed for want of a file. The next start gets those that the error names, and those that the

@@ -44,7 +44,7 @@ func mainOf(name string) string { return sidecar.ReplaceAllString(name, "") }
 // Publish gives the user's folders what the script has changed. After an *Unpublished, it has done all that it can.
 func (w *Workspace) Publish(ctx context.Context) (err error) {
 	w.leave()
-	if err := w.CheckStandIns(); err != nil {
+	if err := w.Check(); err != nil {
 		return err
 	}
 	for _, r := range w.roots {

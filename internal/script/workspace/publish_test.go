@@ -224,7 +224,7 @@ func TestALargeFileIsFoundUnderAnotherNameAndNamedIfItHasChanged(t *testing.T) {
 	j.editLater(files{"moved": "54321"})
 	w, err := j.open()
 	if err == nil { // It has a stand-in.
-		check(t, errors.Join(w.CheckStandIns(), os.Remove(w.Site().Working+"/large")))
+		check(t, errors.Join(w.Check(), os.Remove(w.Site().Working+"/large")))
 		err = w.Publish(t.Context())
 		w.Close()
 	}

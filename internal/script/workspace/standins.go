@@ -57,12 +57,19 @@ func (r *root) addStandIn(name string) error {
 	return err
 }
 
-// CheckStandIns fails once anything has begun to open a stand-in, or has moved, linked, changed or removed one.
-// Nothing that the script does after that may count.
-func (w *Workspace) CheckStandIns() error {
+// Check fails once the script has used a file that may not be as the job found it. Nothing that it does after that may count.
+func (w *Workspace) Check() (err error) {
 	if w == nil {
 		return nil
 	}
+	for _, r := range w.roots {
+		err = cmp.Or(err, w.checkUnvouched(r))
+	}
+	return cmp.Or(w.checkStandIns(), err)
+}
+
+// checkStandIns fails once anything has begun to open a stand-in, or has moved, linked, changed or removed one.
+func (w *Workspace) checkStandIns() error {
 	for _, r := range w.roots {
 		for _, it := range r.standIns {
 			if !hasLease(it.file) || versionOf(filepath.Join(r.Private, it.name)) != it.made {
@@ -73,13 +80,13 @@ func (w *Workspace) CheckStandIns() error {
 	return nil
 }
 
-// WatchStandIns calls stop if CheckStandIns fails before the context ends, as a script that waits to open one asks for nothing.
+// WatchStandIns calls stop if checkStandIns fails before the context ends, as a script that waits to open one asks for nothing.
 func (w *Workspace) WatchStandIns(ctx context.Context, stop func(error)) {
 	for ticks := time.Tick(beat / 10); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
-			if err := w.CheckStandIns(); err != nil {
+			if err := w.checkStandIns(); err != nil {
 				stop(err)
 			}
 		}

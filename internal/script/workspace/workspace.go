@@ -108,10 +108,11 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 		}
 	}
 	for _, r := range w.roots {
-		if r.isKept && !start.InPlace && (r.isAsIs || isStillRunning || start.IsStale && w.rootOf(resolved(start.Folder)) == r || !maps.Equal(r.now, r.Files)) {
+		if r.isKept && !start.InPlace && (r.isAsIs || len(r.Unvouched) > 0 || isStillRunning || start.IsStale && w.rootOf(resolved(start.Folder)) == r || !maps.Equal(r.now, r.Files)) {
 			if err := w.setApart(r); err != nil {
 				return nil, fmt.Errorf("%s cannot be shown as the job found it: %w; %s", r.Root, err, otherWays)
 			}
+			w.tellOfUnvouched(r)
 		}
 	}
 	if !slices.ContainsFunc(w.roots, func(r *root) bool { return !r.isKept }) {
@@ -170,7 +171,7 @@ func (w *Workspace) find(r *root) (err error) {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(r.admit(), w.review(r))
+		return cmp.Or(r.admit(), w.review(r), w.takeWord(r))
 	}
 	past := w.start.Past(func(path string) bool {
 		path = resolved(path)
@@ -191,7 +192,9 @@ func (w *Workspace) find(r *root) (err error) {
 		_ = RemoveAll(r.store) // Without its listing it is no baseline.
 		return &NoBaseline{r.Root}
 	}
-	if !past.HasRun && past.Written != nil {
+	if r.IsOnlyOverwritten = past.TakesAsIs; isUnknown {
+		w.distrust(r, w.homes)
+	} else if !past.HasRun && past.Written != nil {
 		if refused := w.keepToFirst(r, err == nil); refused != nil {
 			_ = RemoveAll(r.store) // Likewise.
 			return refused
@@ -219,7 +222,7 @@ func (r *root) listAt(folder string) (listing, error) {
 func (w *Workspace) Digest() string {
 	var digests []string
 	for _, r := range w.roots {
-		if r.isKept {
+		if r.isVouchedFor() {
 			digests = append(digests, r.digest())
 		}
 	}

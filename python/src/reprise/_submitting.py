@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import tempfile
+import warnings
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypedDict
@@ -41,6 +42,7 @@ class RunnerOptions(TypedDict, total=False):
     """The flags of ``reprise submit FILE.py``. ``memory`` is in MiB, or like ``"8G"``."""
 
     inputs: Sequence[str | os.PathLike[str]]
+    requirements: str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
     env: str
     cores: int
     threads: int
@@ -54,7 +56,7 @@ class ScriptOptions(CommonOptions, RunnerOptions, total=False):
     request_id: str
 
 
-_READERS = {"shared_with": "share", "readable_by": "readable-by"}
+_REPEATED = {"inputs": "input", "requirements": "requirements", "shared_with": "share", "readable_by": "readable-by"}
 
 
 def _listed(given: Any) -> Any:
@@ -64,12 +66,11 @@ def _listed(given: Any) -> Any:
 def _flags(options: Mapping[str, Any]) -> list[str]:
     if unknown := options.keys() - ScriptOptions.__optional_keys__:
         raise TypeError(f"submit_script() got an unexpected keyword argument {min(unknown)!r}")
-    named = {name: value for name, value in options.items() if name not in ("inputs", "tags", "after", *_READERS)}
+    named = {name: value for name, value in options.items() if name not in ("tags", "after", *_REPEATED)}
     if "time" in options:
         named["time"] = f"{seconds_of(options['time']):f}s"
     return [
-        *(f"--input={path}" for path in _listed(options.get("inputs", ()))),
-        *(f"--{flag}={each}" for name, flag in _READERS.items() for each in _listed(options.get(name, ()))),
+        *(f"--{flag}={each}" for name, flag in _REPEATED.items() for each in _listed(options.get(name, ()))),
         *(f"--after={job}" for job in ids_of(options.get("after", ()))),
         *(f"--tag={name}={text}" for name, text in texts_of(options.get("tags") or ()).items()),
         *(f"--{name.replace('_', '-')}={value}" for name, value in named.items()),
@@ -112,4 +113,7 @@ def submit_script(
             raise RepriseError(f"submitting a script needs the reprise command ({error}); {advice}") from error
     if not (job := json.loads(done.stdout or "{}").get("job")):
         raise RepriseError(done.stderr.strip())
+    for line in done.stderr.splitlines():
+        if line.startswith("Warning: "):
+            warnings.warn(line.removeprefix("Warning: "), stacklevel=3)
     return int(job)

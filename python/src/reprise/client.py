@@ -29,14 +29,14 @@ from .job import Job
 from .past import Counterfactual
 from .queueing import QueueOptions, Share, split_options
 from .runs import Filters, Runs, find_runs
-from .session import WHOLE_BATCHES, Batch, Session, Together
+from .session import KEEPS_TIME, WHOLE_BATCHES, Batch, Session, Together
 from .studies import Array
 from .target import DeviceTarget
 from .views import Device, Fault, Reservation, State, Status, Usage
 
 _SESSION_PROGRAM = "session.star"
 # The language has no load, so they are joined.
-_SESSION_FILES = (_SESSION_PROGRAM, "flights.star", "windows.star", "sweeps.star", "door.star")
+_SESSION_FILES = (_SESSION_PROGRAM, "clocks.star", "flights.star", "windows.star", "sweeps.star", "door.star")
 _DEFAULT_MEMORY_MIB = 256
 # Stands for seed=0, since the API takes 0 for the job's number. The reprise command sends the same.
 _ZERO_SEED = 1 << 53
@@ -199,7 +199,7 @@ class Client(Portable):
         items: str = "",
     ) -> Job:
         """A script goes by the command's ``verb``, and a program has the ``plan`` added to its spec."""
-        if path is None or source is not None or Path(path).suffix.lower() != ".py":
+        if path is None or source is not None or Path(path).suffix.lower() not in (".py", ".ipynb"):
             return self._submit(*read_program(path, source), args or {}, request_id, options, plan, items)
         if isinstance(args, Mapping | str):
             raise TypeError("a script's args are a list of words, such as ['--rounds', 20]")
@@ -344,7 +344,7 @@ class Client(Portable):
 
     def _start_sessions(self, args: Json, options: JobOptions) -> list[Session]:
         """Returns one for each device that the arguments of session.star ask for."""
-        args = args | {WHOLE_BATCHES: True}
+        args = args | {WHOLE_BATCHES: True, KEEPS_TIME: True}
         source = "\n".join(files(__package__).joinpath(name).read_text(encoding="utf-8") for name in _SESSION_FILES)
         job, counted = self._submit(_SESSION_PROGRAM, source, args, None, options), (os.getpid(), count(1))
         sessions = [Session(self._transport, job, args, key) for key in range(len(args.get("together", [args])))]

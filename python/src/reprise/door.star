@@ -20,6 +20,7 @@ def refuse(m, why, free):
 
 def admit(room, queue, m):
     """Queues commands as text, which takes a fraction of their memory, unless there is no room. A batch is kept until it is whole."""
+    date(m.value)
     request = dict(m.value, commands = json.encode(m.value["commands"]))
     size, later = size_of(request), request.get("later", 0)
     earlier = room["kept"].pop(m.tag, None)
@@ -40,7 +41,8 @@ def admit(room, queue, m):
     room["free"] -= batch["size"]
     queue["requests"] += len(batch["requests"])
     if "later" in request:
-        reply(m.origin, {"first": request["first"], "total": request["total"]}, tag = -m.tag)
+        about = {"about": request["timed"].get("about")} if "timed" in request else {}
+        reply(m.origin, dict(about, first = request["first"], total = request["total"]), tag = -m.tag)
     while batch["requests"]:
         send(queue["pid"], batch["requests"].pop(0), tag = m.tag, origin = m.origin)
 

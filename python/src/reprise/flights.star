@@ -15,13 +15,20 @@ USUAL_ROOM, ROOM_PER_SHOT, ROOM_PER_STREAMED_SHOT = 96 << 20, 384, 12288
 # A device says the first of a command that follows one which failed, and the agent of an earlier release the second of any that follows.
 PASSED_OVER, CANNOT_FOLLOW = "device_error: passed over, as the command before it failed", 'unknown field "follows"'
 
+# A script's session that a loss has set back looks at least this often whether it may go on.
+RAREST_ASKING = 30.0
+
 def new_flight():
-    """It is "open" while more may join it, and "broken" once a piece has failed. It leaves tasks to run "again", and may have "lost" its window."""
-    return dict(tasks = {}, shots = 0, bytes = 0, open = True, broken = False, again = [], lost = None, began = now(), done = 0)
+    """It is "open" while more may join it, and "broken" once a piece has failed. It leaves tasks to run "again", and may have "lost" its window.
+
+    It is "set_back" if a recovery or restore has taken that, and then "waits" for leave to repeat its tasks.
+    """
+    return dict(tasks = {}, shots = 0, bytes = 0, open = True, broken = False, again = [], lost = None, set_back = False, waits = False, began = now(), done = 0)
 
 def launch(state, args, request, flight, task):
     """Starts a task's next piece. Only one that is all of its task can be followed, since no success of that leads to another."""
     task["follows"] = bool(flight["tasks"] or flight["done"])
+    task.update(timed = "clock" in request.value and state["is_told"], told = False)
     if is_sweep(task):
         ahead = max(state["pace"] * AHEAD_SECONDS, 0 if "once" in args else STREAMED_IN_FLIGHT)
         if state["together"] > 1:
@@ -61,18 +68,52 @@ def send_ahead(state, args, request, flight, tasks):
             return
         launch(state, args, request, flight, begun(tasks.pop()))
 
-def await_outcome(state, request, flight):
-    """Takes shots and rows, and returns the last message of a piece, or None if the request is cancelled."""
+def note_news(state, flight, m):
+    flight["set_back"] = flight["set_back"] or (m.kind == "fault" and m.error == "outcome_unknown")
+    put_off(state, m)
+
+def is_restricted(window):
+    """A command in a window that is over is told just that, unless a loss has set its job back, and its owner has not allowed repeats."""
+    return not refresh(window).ok and run(window, "").error == "outcome_unknown"
+
+def awaits_leave(state, args, flight):
+    """Says whether an unknown outcome is that of a script's turn which a loss has taken. It would fail the script, and so free its bookings."""
+    if not args["renew"] or "once" not in args:
+        return False
     while True:
-        m = recv()
-        if m.kind == "message" and m.value == {"hold": True}:
+        m = recv(0, kind = "fault")
+        if not m:
+            return flight["waits"] or flight["set_back"] or is_restricted(state["window"])
+        note_news(state, flight, m)
+
+def await_leave(state, request):
+    """Waits until the job's owner allows repeats. Returns False if the request is cancelled."""
+    log("set back", tag = request.tag)
+    began = now()
+    while is_restricted(state["window"]):
+        sleep(min(max(FIRST_LOOK, (now() - began) / 4), RAREST_ASKING))
+        if cancelled_meanwhile(state, request):
+            return False
+    return True
+
+def await_outcome(state, request, flight):
+    """Takes shots and rows, and returns the last message of a piece, or None if the request is cancelled or out of time."""
+    while True:
+        m = await_timed(state, request, flight) if "clock" in request.value else recv()
+        if out_of_time(state, request) == OVERTIME:
+            if m and m.kind not in ("result", "timeout"):
+                put_off(state, m)
+            return None
+        if m == None or m.kind == "window":
+            continue
+        elif m.kind == "message" and m.value == {"hold": True}:
             answer_hold(state, m, None)  # the commands may wait for days
         elif m.kind == "message" and m.value == {"cancel": True}:
             cancel_queued(state, m.tag)
             if m.tag == request.tag:
                 return None
         elif m.kind != "result" and m.kind != "timeout":
-            put_off(state, m)
+            note_news(state, flight, m)
         elif m.command not in flight["tasks"]:
             continue
         elif m.last:
@@ -84,7 +125,10 @@ def await_outcome(state, request, flight):
             take_shot(request, flight["tasks"][m.command], m)
 
 def was_held_back(state, flight, task, m):
-    """Says whether a piece failed only because of one before it, and so has not had a try."""
+    """Says whether a piece failed only because of one before it or of an option that its agent lacks, and so has not had a try."""
+    if m.error and m.error.endswith(CANNOT_TIME) and task["timed"]:
+        state["is_told"] = False
+        return True
     if not m.error or not task["follows"] or task["done"] > task["before"]:
         return False
     if m.error.endswith(CANNOT_FOLLOW):
@@ -112,6 +156,7 @@ def end_piece(state, args, request, flight, task, m):
     if m.error not in WINDOW_LOST or (is_sweep(task) and task["done"] > task["before"]):
         if not flight["done"]:
             note_open(state)
+            note_time(state, request, least = MOMENT)
         state["used"] = True
     error = "device_timeout" if m.kind == "timeout" else m.error
     is_remnant = args["renew"] and state["end"] - state["start"] < 0.9 * args["seconds"]
@@ -119,7 +164,10 @@ def end_piece(state, args, request, flight, task, m):
         error, state["cramped"] = "window_ended", True
 
     # The command that meets a window's end is not to blame if others had its time.
-    again = take_outcome(args, request, task, m, error, counts = not (state["used"] and error == "window_ended"))
+    counts = not (state["used"] and error == "window_ended")
+    if error == "outcome_unknown" and awaits_leave(state, args, flight):
+        error, counts, flight["waits"] = "revoked", False, True
+    again = take_outcome(args, request, task, m, error, counts)
     if not again and error not in TRANSIENT:
         state["seen"] = window.device
     if error in WINDOW_LOST:
@@ -131,7 +179,7 @@ def end_piece(state, args, request, flight, task, m):
     return again
 
 def run_flight(state, args, request, tasks):
-    """Runs the next tasks in the present window, for as long as none fails. Returns False if the request is cancelled."""
+    """Runs the next tasks in the present window, for as long as none fails. Returns False if the request is cancelled or out of time."""
     state["stay"] = None
     if cancelled_meanwhile(state, request):
         return False
@@ -142,6 +190,8 @@ def run_flight(state, args, request, tasks):
             answer(request, task, error = state["lost"] or "revoked")
             return True
     flight = new_flight()
+    clock = request.value.get("clock", {})
+    clock["since"] = now()
     launch(state, args, request, flight, task)
     while flight["tasks"]:
         # A device that takes many circuits as one job needs them all before it starts.
@@ -157,12 +207,14 @@ def run_flight(state, args, request, tasks):
             flight["again"].append(task)
         if m.error or flight["again"]:
             flight["broken"], state["recent"] = True, []
+    clock["since"] = None
     tasks.extend(sorted(flight["again"] + flight["tasks"].values(), key = index_of, reverse = True))
+    goes_on = not flight["tasks"] and (not flight["waits"] or await_leave(state, request))
     if flight["lost"]:
         let_go(state, args, flight["lost"])
     elif flight["tasks"] and args["renew"]:
         let_go(state, args, "cancelled")  # only that stops the device
-    return not flight["tasks"]
+    return goes_on
 
 def index_of(task):
     return task["index"]
@@ -171,12 +223,14 @@ def run_tasks(state, args, request, tasks):
     """Runs tasks from the end of the list. Returns why there was no window for those that are left."""
     while tasks:
         stand_down(state, args)
-        error = hold(state, args, request)
+        error = out_of_time(state, request) or hold(state, args, request)
+        if error == TOO_LATE and args["renew"]:
+            leave(state, args, "closed")
         if not error and request.value.get("device") not in (None, state["window"].device):
             error = "revoked"  # the window that the client saw is gone, so "then" applies
         if error:
             state["stay"] = None
             return error
         if not run_flight(state, args, request, tasks):
-            return "cancelled"
+            return out_of_time(state, request) or "cancelled"
     return None

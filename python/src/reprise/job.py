@@ -93,6 +93,12 @@ class Job(Replays, Portable):
         """Lets the job drain, and then sends its processes ``finish``."""
         return self._line.update("Finish", {})
 
+    # allow_repeats gives the job all its windows, and lets it book. Off, as it may then repeat commands: set it when
+    # that does no harm. It has no gain to measure (journal/restore-keeps-the-calendar.md).
+    def confirm(self, *, allow_repeats: bool = False) -> Status:
+        """Lets the job go on after a recovery or restore, in the windows that cannot have been open meanwhile."""
+        return self._line.update("ConfirmJob", {"allowRepeats": allow_repeats})
+
     def tag(self, tags: Tags = (), /, **more: object) -> Status:
         """Sets tags, however long ago the job ended. Their values are kept as text, and None removes one."""
         return self._amend(tagging(tags, more))
@@ -122,7 +128,7 @@ class Job(Replays, Portable):
         """Returns the job's Starlark program, or its Python script."""
         file = self._line.call("GetSource", {}, DERIVING_S)
         source = base64.b64decode(file.get("source", ""))
-        return decode_source(source) if file.get("filename", "").endswith(".py") else source.decode()
+        return decode_source(source) if file.get("filename", "").endswith((".py", ".ipynb")) else source.decode()
 
     def send(self, value: object, *, part: int = 0, key: int = 0, tag: int = 0) -> None:
         """Sends a message that wants no reply, and returns once it is saved."""

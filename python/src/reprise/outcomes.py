@@ -75,6 +75,10 @@ class _Answers:
         self.total, self.pid = total, os.getpid()
         self.outcomes: dict[int, Outcome] = {}
         self.hold: Json | None = None
+        self.about: Json | None = None
+        """What a timed batch said of itself."""
+        self.times: dict[int, Json] = {}
+        """For each outcome of a timed batch, the time that the batch had had by then."""
         self.posted: Refusable | None = None
         """The request, if the job may yet reject it."""
         self._shots: dict[int, list[Any]] = {}
@@ -90,7 +94,7 @@ class _Answers:
         return self.hold is not None or len(self.outcomes) == self.total
 
     def note(self, receipt: Json) -> None:
-        self.total = self.total or receipt.get("total")
+        self.total, self.about = self.total or receipt.get("total"), self.about or receipt.get("about")
 
     def add(self, number: int, body: Json) -> None:
         if (index := body.get("index")) is None:
@@ -113,6 +117,8 @@ class _Answers:
             self._labels[index] = body["label"]
         elif index not in self.outcomes:
             self.total = body["total"]
+            if time := body.get("time"):
+                self.times[index], self.about = time, self.about or time.get("about")
             self.outcomes[index] = self._outcome(index, body)
             for ahead in self._shots, self._noisy, self._parts:
                 ahead.pop(index, None)

@@ -1,8 +1,11 @@
 """What replays tell about a past run. debug.proto, rerun.proto and script.proto say what each field means."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
+
+from .packed import PackedShots
 
 
 @dataclass(frozen=True)
@@ -25,6 +28,18 @@ class RecordedCommand:
     ended_at: datetime | None
     borrowed_job: int | None
     borrowed_command: int | None
+
+    @property
+    def counts(self) -> list[dict[str, int]]:
+        """Has those of each row of a sweep, or else of the whole command. It is empty if no bits came back."""
+        value = self.value if isinstance(self.value, dict) else {}
+        results = [each for each in (*self.streamed, *value.get("rows", ()), value) if isinstance(each, dict)]
+        rows = [
+            PackedShots(each["packed"], each["registers"]).counts() if "packed" in each else each.get("counts")
+            for each in results
+        ]
+        shots = Counter(each["bits"] for each in results if "bits" in each)
+        return [each for each in rows if each] or [dict(sorted(shots.items()))] * bool(shots)
 
 
 @dataclass(frozen=True)

@@ -31,6 +31,7 @@ __all__ = ["Abandoned", "Command", "Device", "DeviceTarget", "NativeInstruction"
 
 # How long commands get to stop once the agent has.
 _GRACE_S = 5
+_SIMULATOR_STOPS_S = 1
 # A process in which no thread can run for this long has lost all its devices, and is better started again.
 _FROZEN_S = 120
 # As runner.ResultRoom, in the agent.
@@ -137,6 +138,7 @@ class Device(ABC):
     isolated = False
     together = 0
     """How many circuits ``run_together`` takes as one job. Set it if each job has a cost, such as a vendor's queue."""
+    _ends_with_its_process = False
 
     def __init__(
         self,
@@ -201,20 +203,16 @@ def serve(
 
     With ``standby``, it calls no device until the process that has them dies or hands over. ``stops_within`` is for how
     many seconds the equipment may go on after a command is cancelled or this process dies. A successor waits for that.
-    Without it, a standby waits for the end of each window that a lost holder had open.
+    Without it, a successor waits for the end of each window that was open, unless all devices are Qiskit's simulators.
     """
     if stops_within is not None and not 0 < stops_within < 1e9:
         raise ValueError(f"stops_within must be a positive number of seconds, not {stops_within}")
     if not (binary := shutil.which("reprise")):
         raise RepriseError("serving devices needs the reprise command on the PATH")
     devices = list(devices)
-    with ExitStack() as stack:
-        apart = {}
-        for device in devices:
-            if device.isolated and hasattr(os, "fork"):
-                apart[device.name] = Apart(device._forked, partial(_carry_out, device))
-                stack.callback(apart[device.name].close)
-        stack.enter_context(_exit_if_frozen())
+    if stops_within is None and all(device._ends_with_its_process for device in devices):
+        stops_within = _SIMULATOR_STOPS_S
+    with _serving(devices) as answer:
         command = [binary, "agent", node, f"--cluster={os.fspath(cluster)}"]
         command += ["--standby"] if standby else []
         command += [f"--stops-within={stops_within:.9f}s"] if stops_within else []
@@ -222,7 +220,7 @@ def serve(
         assert agent.stdin is not None and agent.stdout is not None
         try:
             with _stopping_first(agent):
-                _Server(devices, apart, agent.stdin).answer(agent.stdout)
+                answer(agent.stdout, agent.stdin)
         finally:
             agent.terminate()
             agent.stdout.close()
@@ -231,6 +229,19 @@ def serve(
             code = agent.wait()
     if code != 0:
         raise RepriseError(f"{node} stopped with status {code}; its log, on standard error, says why")
+
+
+@contextmanager
+def _serving(devices: list[Device]) -> Iterator[Callable[[IO[bytes], IO[bytes]], None]]:
+    """Yields what reads an agent's calls, and writes their answers, until the agent closes its end."""
+    with ExitStack() as stack:
+        apart = {}
+        for device in devices:
+            if device.isolated and hasattr(os, "fork"):
+                apart[device.name] = Apart(device._forked, partial(_carry_out, device))
+                stack.callback(apart[device.name].close)
+        stack.enter_context(_exit_if_frozen())
+        yield lambda calls, answers: _Server(devices, apart, answers).answer(calls)
 
 
 @contextmanager

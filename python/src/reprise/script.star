@@ -7,6 +7,7 @@
 #   "log": [[name, value], ...]   is emitted
 #   "open": args, "session": id   opens a session, or several that are booked together
 #   "request", "session", "key"   goes to a session under the message's tag
+#                                 but {"hold", "present"} gets {"present": [[from, until or None], ...]}, the latest times for which the script ran
 #   "borrowed", "session", "key"  is a reply from the job that this one continues, and is given again under the message's tag
 #   "more"                        keeps the request or reply back until a message without it, so that a batch is taken whole
 #   "interrupt": why              ends the incarnation
@@ -28,7 +29,14 @@ GLANCE, LEAP, AGENTS_NOTICED = 0.25, 1.0, 7.0
 # A submitted job fails if nothing is heard of its files for so many.
 UPLOAD_BEATS = 60
 
+MOST_PRESENCES = 1000
+
 def set_state(script, state, why = None):
+    present = script["present"]
+    if script["state"] == "running":
+        present[-1][1] = now()
+    if state == "running":
+        script["present"] = present[1 - MOST_PRESENCES:] + [[now(), None]]
     script["state"] = state
     emit("script.state", dict(state = state, incarnation = script["incarnation"], **({"why": why} if why else {})))
     for each in script["served"]:
@@ -61,6 +69,9 @@ def start_serving(script, id, windows):
         send(session["pids"][key], request, tag = tag, origin = origin)
 
 def pass_on(script, id, key, request, tag):
+    if "present" in request:
+        reply(script["origin"], {"present": script["present"]}, tag = tag)
+        return
     session = script["sessions"].get(id)
     if not session or (key in session["closed"] and "cancel" not in request):
         turn_away(script, request, tag)
@@ -101,6 +112,7 @@ def take(script, m):
     if "open" in value:
         script["sessions"][value["session"]] = dict(args = value["open"], pids = [], early = [], closed = [])
     if "commands" in value.get("request", {}):  # as text, they take a fraction of the memory
+        date(value["request"])
         value["request"]["commands"] = json.encode(value["request"]["commands"])
     if "request" in value or "borrowed" in value:
         script["kept"].append((value, m.tag))
@@ -160,7 +172,7 @@ def await_files():
     fail("its submission was cut off before its files had arrived; submit the script again")
 
 def main(args):
-    script = dict(once = not args["script"].get("retry_unknown"), state = None, incarnation = 0, turn = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], sessions = {}, served = {}, booking = {})
+    script = dict(once = not args["script"].get("retry_unknown"), state = None, incarnation = 0, turn = 0, holder = None, origin = 0, serial = 0, silent = 0, beat = now() + BEAT, kept = [], present = [], sessions = {}, served = {}, booking = {})
     hosted = args["script"].get("hosted")
     early = await_files() if hosted and "helps" not in args["script"] and "planned" not in args["script"] else []
     while True:

@@ -1,8 +1,7 @@
 """Sessions: jobs that hold device time and run a client's commands. The job itself is session.star."""
 
-import json
+import math
 import os
-import re
 import secrets
 import sys
 import time
@@ -14,13 +13,14 @@ from functools import partial
 from itertools import chain
 from typing import Any, Self
 
+from ._batching import check_sizes, encode_command, to_messages
 from ._channel import Channel
 from ._ending import is_clean_exit, passing_through_finally
 from ._farewell import error_text, left_open
-from ._inputs import Inputs, encode_inputs
+from ._inputs import Inputs
 from ._pickling import Portable, Recipe
 from ._transport import Transport
-from ._wire import MAX_PAYLOAD_BYTES, Deadline, Json, Seconds, decode_payload, encode_json
+from ._wire import Deadline, Json, Seconds, decode_payload
 from .errors import ApiError, DeviceError, JobEnded, JobFailed, NotFound, RepriseError, Unavailable
 from .job import Job
 from .outcomes import Outcome, _Answers
@@ -29,15 +29,10 @@ from .records import LogReader, Record, records_of
 Program = str | Mapping[str, Any]
 """OpenQASM text for a quantum device, or a dict for an analog one."""
 
-MAX_SHOTS = 1_000_000
 WHOLE_BATCHES = "whole_batches"
 """Marks the arguments of a session whose receipts say that a batch is whole."""
-_MESSAGE_BYTES = 512 << 10
-_MAX_BATCH_BYTES = 64 << 20
-# The rest of a message is for what goes around a command, or around its label in a reply.
-_MAX_COMMAND_BYTES = MAX_PAYLOAD_BYTES - (64 << 10)
-# As REQUEST_BYTES in session.star.
-_REQUEST_BYTES = 1024
+KEEPS_TIME = "keeps_time"
+"""Marks those of a session that counts and limits each batch's time on the device."""
 # Until the session takes a message, it lies in a mailbox at up to ten times its size.
 _MAX_UNTAKEN_MESSAGES = 4
 _FIRST_RANDOM_TAG = 1 << 48
@@ -232,6 +227,14 @@ class Session(Portable):
         """They came in the same release as ``move``."""
         return "move" in self._args
 
+    @property
+    def _keeps_time(self) -> bool:
+        return KEEPS_TIME in self._args
+
+    def _presences(self) -> list[tuple[float, float]]:
+        """The times in which it could keep its device for its client."""
+        return [(0, math.inf)]
+
     def _reader(self) -> "Session":
         """This session, as one that can be asked for any batch."""
         if self._reattached:
@@ -316,12 +319,12 @@ class Session(Portable):
         if isinstance(commands, str | Mapping):
             raise TypeError("submit takes a list of programs; use run for one")
         given = (each if isinstance(each, Command) else Command(each) for each in commands)
-        encoded = [_encode(each, shots, rules["stream"]) for each in given]
+        encoded = [encode_command(each, shots, rules["stream"]) for each in given]
         if not self._takes_sweeps and any("rows" in each for each in encoded):
             raise ValueError(f"an earlier release opened session {self.id}; submit a command for each row of a sweep")
         if not encoded:
             raise ValueError("there is nothing to run; give at least one program")
-        return self._queue(_messages(encoded, rules), deadline or Deadline(None))
+        return self._queue(to_messages(encoded, rules), deadline or Deadline(None))
 
     def _submit_alone(self, commands: Iterable[Command], shots: int, rules: Json) -> Batch:
         """Submits the only batch of a session that was opened for it, and closes the session."""
@@ -334,7 +337,7 @@ class Session(Portable):
         return batch
 
     def _queue(self, messages: list[Json], deadline: Deadline) -> Batch:
-        self._check_sizes(messages)
+        check_sizes(messages, self.id, self._args.get("room"))
         most_free, patience = -1, Deadline(None)
         while True:
             key, tag = self._key(), self._new_tag()
@@ -355,14 +358,6 @@ class Session(Portable):
             if patience.passed or deadline.passed or messages[0]["later"] > self._args["room"]:
                 raise self._full(free)
             time.sleep(deadline.remaining(_ROOM_POLL_S))
-
-    def _check_sizes(self, messages: list[Json]) -> None:
-        """A running command is in memory three times, so it may take two thirds of the queue's room."""
-        most = self._args.get("room", 3 * _MAX_COMMAND_BYTES) * 2 // 3
-        for message in messages:  # A large command has a message to itself.
-            if (size := _size(message["commands"][0])) > most:
-                limit = f"a command of {size:,} bytes is over the {most:,} that session {self.id} can run"
-                raise ApiError("resource_exhausted", f"{limit}; open the session with more memory_mib")
 
     def _offer(self, messages: list[Json], key: int, tag: int, deadline: Deadline) -> int | None:
         """Returns None if the session has taken the batch, or else how many bytes it has room for."""
@@ -412,6 +407,12 @@ class Session(Portable):
         log = LogReader(self.job._line, self.id, ["sent"])
         records = chain.from_iterable(map(records_of, chain(log.blocks(self._channel.last_epoch), log.blocks())))
         return [reader._batch(tag) for tag in tags_in(records)]
+
+    def _await_log(self) -> None:
+        """Returns once the log has every batch that the session has taken by now."""
+        if not self.job._line.status.state.final:
+            present = int(self._transport.call("GetCluster", {}).get("epoch", 0)) + 1
+            list(LogReader(self.job._line, self.id, ["escalation"]).blocks(present))
 
     def _batch(self, tag: int) -> Batch:
         return _found_batch(self, tag)
@@ -521,59 +522,6 @@ def tags_in(records: Iterable[Record]) -> list[int]:
     replies = (record.fields for record in records if "payload" in record.fields)
     tags = (abs(reply.get("tag", 0)) for reply in replies if "index" in reply["payload"] or "total" in reply["payload"])
     return list(dict.fromkeys(tags))
-
-
-def _encode(command: Command, default_shots: int, stream: bool = False) -> Json:
-    """Checks here whatever would be a run-time error in the session's program, and so end it."""
-    shots = default_shots if command.shots is None else command.shots
-    if shots != int(shots) or not 1 <= shots <= MAX_SHOTS:
-        raise ValueError(f"shots is {shots}; give a whole number from 1 to {MAX_SHOTS:,}")
-    if not isinstance(command.program, str | Mapping):
-        kind = type(command.program).__name__
-        raise TypeError(f"a program is OpenQASM text or a dict, not a {kind}; reprise.qiskit runs Qiskit's circuits")
-    inputs, rows = encode_inputs(command.inputs)
-    encoded = {
-        "program": command.program if isinstance(command.program, str) else dict(command.program),
-        "inputs": None,
-        "shots": int(shots),
-        "label": command.label,
-    }
-    if rows or command.packed:
-        if not isinstance(command.program, str):
-            raise ValueError("only circuits can be swept or packed; submit an analog program for each point")
-        encoded |= {"rows": rows or 1, "packed": bool(command.packed or stream)}
-    # A generator may change its lists and dicts for the next command. The inputs are a copy already.
-    snapshot: Json = json.loads(encode_json(encoded))
-    return snapshot | {"inputs": inputs}
-
-
-def _size(command: Json) -> int:
-    """Its most bytes as the session writes them. That escapes DEL, and gives floats from a million on an exponent."""
-    text = encode_json(command).encode()
-    return len(text) + 5 * text.count(b"\x7f") + 4 * len(re.findall(rb"\.(?<=\d{7}\.)", text))
-
-
-def _messages(commands: list[Json], rules: Json) -> list[Json]:
-    sizes = [_size(command) for command in commands]
-    if sum(sizes) > _MAX_BATCH_BYTES:
-        raise ValueError(f"a batch of {sum(sizes)} bytes is over the limit of {_MAX_BATCH_BYTES}; split it")
-    if max(sizes) > _MAX_COMMAND_BYTES:
-        raise ValueError(f"a command of {max(sizes)} bytes is over the limit of {_MAX_COMMAND_BYTES}")
-    messages: list[Json] = []
-    later = 0
-    for first, end in reversed(list(_spans(sizes))):
-        messages.append({"commands": commands[first:end], "first": first, "total": len(sizes), "later": later, **rules})
-        later += _REQUEST_BYTES + sum(sizes[first:end]) + end - first
-    return messages[::-1]
-
-
-def _spans(sizes: list[int]) -> Iterator[tuple[int, int]]:
-    first = size = 0
-    for end, next_size in enumerate([*sizes, _MESSAGE_BYTES + 1]):
-        if end > first and size + next_size > _MESSAGE_BYTES:
-            yield first, end
-            first, size = end, 0
-        size += next_size
 
 
 class Together(tuple[Session, ...]):

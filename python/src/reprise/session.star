@@ -1,5 +1,5 @@
 # Holds device time for a client, and runs its commands in order. Every outcome
-# is a reply, and so is in this job's log. It is joined with flights.star, windows.star, sweeps.star, and with the main of door.star or script.star.
+# is a reply, and so is in this job's log. It is joined with clocks.star, flights.star, windows.star, sweeps.star, and with the main of door.star or script.star.
 #
 # Requests                                           Replies, under the request's tag
 #   {"hold": true}                                     {"window": {...}} or {"error": ...}
@@ -20,6 +20,9 @@
 # Commands with "then", a number of seconds, go on in turns of that length, under their "queue" options, if they outlast a booking.
 # With "device" too, they run on no other. "needs", "unfit" and "avoid" choose the device of a turn.
 # With "counts_only", nothing else of a split command's outcome is wanted.
+# With "timed", each outcome has the "time" of its batch so far: the seconds "spent" on the device, when it "began", when that was, "at", and "until" when the window lasts.
+# Its "most" seconds end the batch. With "within", a name and seconds, it does not begin later than that after the first of that name.
+# Its "about" comes back in the batch's last receipt and in its outcome 0.
 # With "alone", the session is theirs only, and fails if none of them has a result.
 # It also fails if its client has raised an exception, or if it expires and the client that used it last has not exited cleanly.
 # In a script's continuation, a command whose outcome was borrowed is None, and a sweep with borrowed rows has "begun".
@@ -126,6 +129,8 @@ def answer(request, task, value = None, error = None):
     body = dict(index = task["index"], total = request.value["total"], label = task["command"]["label"], device = task["device"], noisy = task["noisy"], value = value, error = error)
     if "under" in task:
         body["under"] = task["under"]
+    if "clock" in request.value:
+        body["time"] = time_of(request, task)
     if not error:  # so that the client can tell that it has all
         body["after"] = {"rows": task["command"]["rows"]} if is_sweep(task) else {"parts": task["parts"], "shots": task["done"] if task["singly"] else 0}
     if error and len(error) > MAX_ERROR_BYTES:
@@ -264,6 +269,8 @@ def send_piece(args, task, window, shots, **options):
     task.update(device = window.device, asked = shots, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
     if task["follows"]:  # an earlier language lacks the name
         options["follows"] = True
+    if task["timed"]:
+        options["timed"] = True
     return run(window, task["command"]["program"], shots = shots, wait = False, once = runs_once(args), **options)
 
 def has_more_turns(args, request):
@@ -475,12 +482,13 @@ def tasks_to_run(request, part):
     return tasks[::-1]
 
 def run_batch(state, args, request):
+    start_clock(state, request)
     tasks = tasks_to_run(request, request)
     error = run_tasks(state, args, request, tasks)
-    if tasks and error != "cancelled" and "then" in request.value:
+    if tasks and error not in ("cancelled", OVERTIME, TOO_LATE) and "then" in request.value:
         after, renewing = new_state(state["backlog"], state["seen"]), dict(args, renew = True, at = None, idle = 0, seconds = request.value["then"])
         renewing.update(device = request.value.get("device", args["device"]), queue = request.value.get("queue", {"needs": {}}))
-        after["absent"] = state["absent"]
+        after.update(absent = state["absent"], ends = state["ends"], is_told = state["is_told"])
         error = run_tasks(after, renewing, request, tasks)
         state["absent"] = after["absent"]
         leave(after, renewing, "idle")

@@ -24,6 +24,7 @@ class State(StrEnum):
     STARTING = "starting"
     RUNNING = "running"
     INTERRUPTED = "interrupted"
+    SUSPENDED = "suspended"
     FINISHING = "finishing"
     CANCELLING = "cancelling"
     TERMINATING = "terminating"
@@ -78,7 +79,7 @@ class Members:
 
 
 @dataclass(frozen=True)
-@adding("faults_omitted", "warnings", "unconfirmed")
+@adding("faults_omitted", "setback", "warnings", "unconfirmed")
 class Status:
     """A job at one moment. ``waiting_for`` says what holds it up, such as the queue, a runner or a service."""
 
@@ -131,6 +132,8 @@ class Status:
     """How many it has, if it is an array."""
     retry_of: int | None = None
     members: Members | None = None
+    setback: str | None = None
+    """What a recovery or restore left it: ``unbooked``, ``booked``, ``suspended``, ``restricted`` or ``cleared``."""
     warnings: tuple[str, ...] = field(default=(), compare=False)
     """Name files that its script read and the record lacks, or that its runner did not keep. Lists leave them out."""
     unconfirmed: bool = field(default=False, compare=False)
@@ -157,11 +160,14 @@ class Status:
 
     @classmethod
     def _parse(cls, job: Json) -> Self:
+        shown = job.get("shownState")
+        if shown and job.get("setback") == "SETBACK_SUSPENDED":
+            shown = State.SUSPENDED
         return cls(
             id=int(job["id"]),
             name=job.get("spec", {}).get("name", ""),
             owner=job["owner"],
-            state=State(job.get("shownState") or job["state"].removeprefix("JOB_STATE_").lower()),
+            state=State(shown or job["state"].removeprefix("JOB_STATE_").lower()),
             result=decode_payload(job.get("result")),
             reason=enum_name(job.get("reason"), "REASON_"),
             error=job.get("error"),
@@ -197,6 +203,7 @@ class Status:
             items=job.get("spec", {}).get("array", {}).get("size", 0),
             retry_of=int(job.get("spec", {}).get("array", {}).get("retryOf", 0)) or None,
             members=fill(Members, job["members"]) if "members" in job else None,
+            setback=enum_name(job.get("setback"), "SETBACK_"),
             script=_script_of(job.get("spec", {}).get("argsJson", "")),
         )
 

@@ -178,7 +178,7 @@ def adopt(state, window):
         state["lost"] = window.error
         log("refused", error = window.error)
         return
-    state.update(window = window, start = window.start, end = window.end, used = False, cramped = False)
+    state.update(window = window, start = window.start, end = window.end, used = False, cramped = False, doubted = False)
     log("booked", **describe(window))
 
 def answer_hold(state, request, error):
@@ -196,7 +196,7 @@ def let_go(state, args, rule):
     if not interrupted:
         release(window)
     log("detached", rule = rule, id = window.id)
-    state.update(window = None, lost = rule, revoked = window if interrupted else None)
+    state.update(window = None, lost = "outcome_unknown" if state["doubted"] else rule, revoked = window if interrupted else None)
 
 def leave(state, args, rule):
     """Gives back all that a session has, and leaves the queue."""
@@ -249,13 +249,23 @@ def note_open(state):
         state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog, seen = None):
-    return {"seen": seen, "window": None, "asked": None, "cramped": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "absent": False, "pace": 0.0, "chains": None, "together": 1, "recent": [], "due": 0.0, "active": now()}
+    return {"seen": seen, "window": None, "asked": None, "cramped": False, "doubted": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "absent": False, "pace": 0.0, "chains": None, "together": 1, "recent": [], "due": 0.0, "clock": {"tag": None}, "ends": {}, "is_told": "timed" in dir(run), "active": now()}
 
 def recv_until(time):
     return recv(timeout = min(max(time - now(), 0.0), LONGEST_WAIT))
 
 def next_message(state, args):
-    """Waits for a message, and applies the rules for a silent client. None says that it has expired."""
+    """Waits for a message. None says that the session has expired. A booking that a restore has overtaken may have run any later command."""
+    m = await_message(state, args)
+    if m and m.kind == "fault" and m.error == "outcome_unknown" and not args["renew"]:
+        if state["lost"] and not state["window"]:
+            state.update(doubted = True, lost = m.error)
+        elif state["window"] and state["window"].id in m.value.revoked:
+            state["doubted"] = True
+    return m
+
+def await_message(state, args):
+    """Applies the rules for a silent client."""
     if state["backlog"]:
         return state["backlog"].pop(0)
     if state["asked"]:

@@ -13,14 +13,15 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 )
 
-// hedgeAfter is how long a question waits before it is also put to the next replica. It doubles each time.
-const hedgeAfter = 50 * time.Millisecond
+// hedgeWaits are how long a question waits before it is also put to the next replica.
+var hedgeWaits = backoff.Waits[time.Duration]{First: 50 * time.Millisecond, Most: producer.Patience}
 
 // Query asks the grid. The answer reflects every control input saved before the call.
 func (u *Uplink) Query(ctx context.Context, query *journalpb.Query) (*journalpb.Answer, error) {
@@ -118,7 +119,7 @@ func ask[Reply any](ctx context.Context, u *Uplink, request any, heard func() in
 	defer cancel()
 	answers, began, timer := make(chan answer), u.now(), time.NewTimer(producer.Patience)
 	defer timer.Stop()
-	for wait := hedgeAfter; ; wait = min(2*wait, producer.Patience) {
+	for wait := hedgeWaits.First; ; wait = hedgeWaits.After(wait) {
 		now := u.now()
 		left := min(producer.Patience-time.Duration(now-max(began, heard())), producer.LongestWait-time.Duration(now-began))
 		if time.Duration(now-began) >= producer.LongestWait {

@@ -4,12 +4,14 @@ import (
 	"iter"
 	"math"
 	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // Bookmarks let a retry go on reading a long log where the last one gave up. The zero value has none.
 type Bookmarks struct {
 	mu   sync.Mutex
-	from *Recent[Question, uint64]
+	from *simplelru.LRU[Question, uint64]
 }
 
 // Set notes that the questions have no reply before an epoch.
@@ -18,7 +20,7 @@ func (b *Bookmarks) Set(questions iter.Seq[Question], epoch uint64) {
 	defer b.mu.Unlock()
 	for q := range questions {
 		later := max(b.get(q), epoch)
-		b.from.Put(q, later)
+		b.from.Add(q, later)
 	}
 }
 
@@ -35,7 +37,7 @@ func (b *Bookmarks) Earliest(questions iter.Seq[Question]) uint64 {
 
 func (b *Bookmarks) get(q Question) uint64 {
 	if b.from == nil {
-		b.from = NewRecent[Question, uint64](1 << 16)
+		b.from, _ = simplelru.NewLRU[Question, uint64](1<<16, nil) // The size is positive.
 	}
 	epoch, _ := b.from.Get(q)
 	return epoch

@@ -6,9 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -17,7 +16,7 @@ import (
 const (
 	// The feed keeps updates for keptTime, but no more than keptBytes of them.
 	keptTime  = 30 * time.Second
-	keptBytes = 32 << 20
+	keptBytes = 48 << 20
 	// gapPatience is how long a renewal has to bring the updates that were missed.
 	gapPatience = 3 * renewEvery
 	// stallAfter is well beyond the epochs of an idle cluster.
@@ -156,11 +155,17 @@ func (f *Feed) add(msg *meshpb.GridUpdate) bool {
 	} else if !gap {
 		return true
 	}
-	size := proto.Size(msg)
+	size := 8 * len(msg.Amended)
+	for _, job := range msg.Jobs {
+		size += grid.StateBytes(job)
+	}
 	f.updates, f.bytes = append(f.updates, update{msg, now, size}), f.bytes+size
 	close(f.grown)
 	f.grown = make(chan struct{})
 	for _, job := range msg.Jobs {
+		if len(f.waiters) == 0 {
+			break
+		}
 		f.notify(JobKey{ID: job.Id}, State{job, model.Epoch(msg.Epoch)})
 		f.notify(JobKey{Owner: job.Owner, Request: job.RequestId}, State{job, model.Epoch(msg.Epoch)})
 	}

@@ -16,6 +16,9 @@ import (
 // Together they leave a client time to move within the second for which one fault may stall a route.
 const silentAfter, cutAfter, askEvery = 450 * time.Millisecond, 250 * time.Millisecond, 130 * time.Millisecond
 
+// After quietAfter renewals without a session or a call, a gateway asks the relays for little, and does so at every quietEvery.
+const quietAfter, quietEvery = 10, 10
+
 // listening fills the tail, and gives calls the replies that they wait for.
 type listening struct {
 	env      actor.Env
@@ -26,6 +29,8 @@ type listening struct {
 	// unannounced holds the addresses to send to the relays at the next flush.
 	unannounced []uint64
 	silences    map[model.LaneID]silence
+	// unused counts the renewals in a row that have had no address.
+	unused int
 }
 
 // silence began with a relay's last message. From ledFrom to ledAt, the lane's replicas have kept naming a leader all the same.
@@ -43,14 +48,32 @@ func newListening(env actor.Env, router *producer.Router, tail *tail.Tail, await
 }
 
 func (l *listening) renew() {
-	l.cursor.Listen(l.router.Topology(), &meshpb.Listen{Addresses: l.awaiting.renew(l.tail.Addresses())})
+	addresses := l.awaiting.renew(l.tail.Addresses())
+	if len(addresses) > 0 {
+		l.wake()
+	} else {
+		l.unused++
+	}
+	if !l.quiet() || (l.unused-quietAfter)%quietEvery == 0 {
+		l.cursor.Listen(l.router.Topology(), &meshpb.Listen{Addresses: addresses, Quiet: l.quiet()})
+	}
+}
+
+func (l *listening) quiet() bool { return l.unused >= quietAfter }
+
+// wake begins to time the relays' silences anew, since they owed a quiet gateway no word.
+func (l *listening) wake() {
+	for lane := 1; l.quiet() && lane < len(l.router.Topology().Lanes); lane++ {
+		l.silences[model.LaneID(lane)] = silence{since: l.env.Uptime()}
+	}
+	l.unused = 0
 }
 
 type checkSilences struct{}
 
 func (l *listening) checkSilences() {
 	wait := silentAfter
-	for lane := model.LaneID(1); int(lane) < len(l.router.Topology().Lanes); lane++ {
+	for lane := model.LaneID(1); !l.quiet() && int(lane) < len(l.router.Topology().Lanes); lane++ {
 		left := l.silences[lane].since + silentAfter - l.env.Uptime()
 		if left <= 0 {
 			l.router.Suspect(lane)
@@ -63,6 +86,7 @@ func (l *listening) checkSilences() {
 
 func (l *listening) flush() {
 	if len(l.unannounced) > 0 {
+		l.wake()
 		l.cursor.Listen(l.router.Topology(), &meshpb.Listen{Addresses: l.unannounced, More: true})
 		l.unannounced = nil
 	}
@@ -72,7 +96,7 @@ func (l *listening) flush() {
 func (l *listening) noteLeader(from actor.Addr, m *meshpb.Leader) {
 	lane, _ := from.Port.Lane()
 	now, s := l.env.Uptime(), l.silences[lane]
-	if lane == model.ControlLane || m.Node == 0 || model.NodeID(m.Node) == from.Node || now-s.since <= silentAfter {
+	if l.quiet() || lane == model.ControlLane || m.Node == 0 || model.NodeID(m.Node) == from.Node || now-s.since <= silentAfter {
 		return
 	}
 	if now-s.ledAt > silentAfter {

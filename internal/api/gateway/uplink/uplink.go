@@ -28,6 +28,8 @@ type Uplink struct {
 	Jobs *Feed
 	// Replies has the latest replies to all sessions.
 	Replies tail.Tail
+	// Losses has operators' words that nodes are gone. One that finds it full is dropped, as the command repeats it.
+	Losses chan *meshpb.NodesLost
 
 	node     *live.Node
 	self     actor.Addr
@@ -44,6 +46,7 @@ type Uplink struct {
 // Start spawns the actor at PortGateway. tokensChanged must not block.
 func Start(node *live.Node, topology *journalpb.Topology, tokensChanged func()) *Uplink {
 	u := &Uplink{node: node, self: actor.Addr{Node: node.ID(), Port: actor.PortGateway}, Jobs: newFeed(tokensChanged), began: time.Now()}
+	u.Losses = make(chan *meshpb.NodesLost, 16)
 	u.departures.rouse = func() { node.Post(u.self, depart{}) }
 	u.topology.Store(topology)
 	u.host.Store(uint32(node.ID()))
@@ -123,6 +126,11 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 		c.replies.unannounced = append(c.replies.unannounced, m...)
 	case *meshpb.Replies:
 		c.replies.take(from, m)
+	case *meshpb.NodesLost:
+		select {
+		case c.uplink.Losses <- m:
+		default:
+		}
 	}
 }
 

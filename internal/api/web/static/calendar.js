@@ -27,12 +27,13 @@ const REFRESH = 3000;
 const LEAST_SPAN = 10_000;
 // A window is far if it starts this many times as late as all before it end.
 const FAR = 20;
-const names = ["granted", "borrowed", "waiting", "revoked", "maintenance", "down", "freed", "earmarked"];
+const names = ["granted", "borrowed", "waiting", "held", "revoked", "maintenance", "down", "freed", "earmarked"];
 const states = new Map(names.map((name) => [name[0], name]));
 const tones = new Map(
   Object.entries({
     borrowed: "loan",
     waiting: "warn",
+    held: "warn",
     revoked: "bad",
     maintenance: "text",
     down: "bad",

@@ -34,7 +34,7 @@ import {
   waiting,
   word,
 } from "./format.js";
-import { age, faultLinks, jobName, jobPills, lastList, tagsOf } from "./jobs.js";
+import { age, faultLinks, jobName, jobPills, lastList, membership, tagsOf } from "./jobs.js";
 import { lanes, spanIn } from "./lanes.js";
 import { plots } from "./plots.js";
 import { commandLine, scriptView } from "./script.js";
@@ -71,8 +71,8 @@ function excerpt(text = "") {
   return h("pre", "", text.slice(0, half), muted("\n… `reprise status` shows the rest …\n"), text.slice(-half));
 }
 
-/** @param {api.Job} job @param {api.WhoAmIResponse} me */
-function describe(job, me) {
+/** @param {api.Job} job @param {api.WhoAmIResponse} me @param {string} member */
+function describe(job, me, member) {
   const { spec = {}, result = {} } = job;
   const owns = me.operator || me.user === job.owner;
   const mayChange = owns || spec.sharedWith?.includes(me.user ?? "");
@@ -86,7 +86,7 @@ function describe(job, me) {
       Duration: age(job),
       Epochs: job.startEpoch && `${count(job.startEpoch)} to ${job.endEpoch ? count(job.endEpoch) : "now"}`,
       Parts: number(spec.parts) > 1 && spec.parts,
-      ...studyFacts(job),
+      ...studyFacts(job, member),
       "On fault": word(spec.onFault) || "retry",
       Group: spec.group,
       Project: spec.project,
@@ -255,7 +255,7 @@ function pastOf({ id, query, signal }, meeting) {
     }
     const read = (millis(timeline.readTo) - shown.from) / (shown.to - shown.from);
     chart.show(shown, timelineRows(timeline, devices, faults, pick), [...faultMarkers(faults), ...markers]);
-    telemetry.show(timeline);
+    telemetry.show(timeline, span !== undefined && span.to < whole.to);
     const notes = [
       read < 1 && `${Math.floor(100 * read)}% read`,
       `${compact(timeline.records)} records in ${duration(shown.to - shown.from)}${partial ? ` of ${duration(whole.to - whole.from)}` : ""}`,
@@ -363,6 +363,7 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
   const { main, id, signal } = visit;
   let { job = {} } = await call("RepriseService/GetJob", { job: id }, signal);
   const me = await call("RepriseService/WhoAmI", {}, signal);
+  const member = await membership(job, signal);
   document.title = `${jobName(job)} · Reprise`;
   const [state, summary, verdict] = [h("span"), h("section", "card"), h("div", { role: "status" })];
   const notice = h("div", { role: "status" });
@@ -414,11 +415,16 @@ export async function showJob(/** @type {import("./dom.js").Visit} */ visit) {
     summary,
     signal,
   )(async (signal, again) => {
-    if (again) ({ job = {} } = await call("RepriseService/GetJob", { job: id }, signal));
+    try {
+      if (again) ({ job = {} } = await call("RepriseService/GetJob", { job: id }, signal));
+    } catch (error) {
+      fill(state); // It is no longer known.
+      throw error;
+    }
     if (holdsSelection(summary)) return 1; // It was made while the answer was on its way.
     if (!started && !whyNoRecords(job)) return void dispatchEvent(new Event("hashchange")); // Its wait is over.
     fill(state, jobPills(job));
-    fill(summary, describe(job, me));
+    fill(summary, describe(job, me, member));
     why.hidden = isLive(job);
     if (!again || !isLive(job)) {
       past?.refresh(job);

@@ -17,7 +17,7 @@ import {
   table,
   worker,
 } from "./dom.js";
-import { clock, duration, millis, waiting, word } from "./format.js";
+import { clock, duration, millis, number, waiting, word } from "./format.js";
 
 const PAGE = 50;
 export const MOST_COMPARED = 8;
@@ -41,6 +41,20 @@ export async function briefJob(id, signal) {
   return jobs.find((job) => job.id === id);
 }
 
+/** @type {Map<string, number>} The numbers of items, which never change. */
+const arraySizes = new Map();
+
+/** Returns a member's index, and its attempt if that is not the first. @param {api.Job} job @param {AbortSignal} signal */
+export async function membership({ id, parent, index }, signal) {
+  if (!parent) return "";
+  // An array's members follow it, with one id for each item in each round of attempts.
+  const skipped = number(id) - number(parent) - 1 - number(index);
+  if (skipped > 0 && !arraySizes.has(parent))
+    arraySizes.set(parent, number((await briefJob(parent, signal))?.spec?.array?.size));
+  const size = arraySizes.get(parent);
+  return `index ${number(index)}${size && skipped > 0 ? `, attempt ${1 + skipped / size}` : ""}`;
+}
+
 export const jobName = (/** @type {api.Job} */ job) => job.spec?.name || `Job ${job.id}`;
 export const tagsOf = (/** @type {api.Job} */ job) =>
   Object.entries(job.spec?.tags ?? {})
@@ -57,7 +71,7 @@ export const jobPills = (/** @type {api.Job} */ job) =>
   h(
     "span",
     "",
-    statePill(job.shownState ?? job.state),
+    statePill(job.shownState && job.setback === "SETBACK_SUSPENDED" ? "suspended" : (job.shownState ?? job.state)),
     job.unconfirmed && [" ", pill("not confirmed", "")],
     job.mismatch && [" ", pill("untrusted", "bad")],
     job.expired && [" ", pill("expired", "")],
@@ -114,12 +128,15 @@ export async function showJobs(/** @type {import("./dom.js").Visit} */ { main, q
     const current = async (/** @type {api.Job} */ { id = "" }) =>
       jobs.find((job) => job.id === id) ?? briefJob(id, signal);
     shown = held ? (await Promise.all(shown.map(current))).filter((job) => job !== undefined) : jobs;
-    const rows = shown.map((job) => [
+    /** @type {string[]} */
+    const details = [];
+    for (const job of shown) details.push([await membership(job, signal), detail(job)].filter(Boolean).join(" · "));
+    const rows = shown.map((job, i) => [
       job.id,
       link(`jobs/${job.id}`, h("bdi", { className: "clip", title: jobName(job) }, jobName(job))),
       h("bdi", "clip", job.owner),
       jobPills(job),
-      h("bdi", { className: "clip muted", title: detail(job) }, detail(job)),
+      h("bdi", { className: "clip muted", title: details[i] }, details[i]),
       faultLinks(job.faults),
       h("time", { title: clock(job.submittedAt, "full") }, clock(job.submittedAt, "date")),
       age(job),

@@ -50,6 +50,7 @@ function newPlot(name, onZoom) {
   /** @type {boolean | undefined} Whether the user wants the values in order. */
   let chosen;
   let inOrder = false;
+  let goesOn = false;
   let span = { from: 0, to: 1 };
   let summary = "";
   const edge = { width: 0, points: { show: false } };
@@ -139,7 +140,7 @@ function newPlot(name, onZoom) {
     summary = [
       plural(series.count, "value"),
       series.notFinite && `${count(series.notFinite)} not finite`,
-      last && `ends at ${last}`,
+      last && (goesOn ? `${last} is the last in this span` : `ends at ${last}`),
     ]
       .filter(Boolean)
       .join(" · ");
@@ -164,9 +165,9 @@ function newPlot(name, onZoom) {
       resized.disconnect();
       plot.destroy();
     },
-    /** @param {api.Timeline} newTimeline @param {api.Series} newSeries */
-    show(newTimeline, newSeries) {
-      [timeline, series] = [newTimeline, newSeries];
+    /** @param {api.Timeline} newTimeline @param {api.Series} newSeries @param {boolean} cutShort */
+    show(newTimeline, newSeries, cutShort) {
+      [timeline, series, goesOn] = [newTimeline, newSeries, cutShort];
       draw();
     },
   };
@@ -187,12 +188,13 @@ export function plots(signal, onZoom) {
   signal.addEventListener("abort", () => shown.forEach((plot) => plot.destroy()));
   return {
     element,
-    show(/** @type {api.Timeline} */ timeline) {
+    /** @param {api.Timeline} timeline @param {boolean} cutShort Whether the job goes on after the span. */
+    show(timeline, cutShort) {
       const figures = (timeline.series ?? []).map((series) => {
         const name = series.name ?? "";
         const plot = shown.get(name) ?? newPlot(name, onZoom);
         shown.set(name, plot);
-        plot.show(timeline, series);
+        plot.show(timeline, series, cutShort);
         return plot.element;
       });
       fill(

@@ -8,11 +8,12 @@ const jobLink = (/** @type {string} */ id) => link(`jobs/${id}`, `job ${id}`);
 const missed = (/** @type {api.Miss} */ miss) =>
   h("div", "", `${plural(miss.count, "time")} from ${clock(miss.first, "full")}, as ${miss.why}`);
 
-export function studyFacts(/** @type {api.Job} */ { id, spec = {}, members, parent, index, endEpoch }) {
+/** @param {api.Job} job @param {string} member Its place among its parent's members. */
+export function studyFacts({ id, spec = {}, members, parent, endEpoch }, member) {
   const { array, schedule, after } = spec;
   const incomplete = endEpoch && members && number(members.succeeded) < number(array?.size);
   return {
-    "Member of": parent && h("span", "", jobLink(parent), `, index ${number(index)}`),
+    "Member of": parent && h("span", "", jobLink(parent), `, ${member}`),
     After: after && h("span", "", ...after.map((each, i) => [i > 0 && ", ", jobLink(each)])),
     "Retry of": array?.retryOf && jobLink(array.retryOf),
     Items: array && count(array.size),

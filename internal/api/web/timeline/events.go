@@ -11,8 +11,8 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
+	"github.com/reprise-grid/reprise/internal/history/debugger"
 	"github.com/reprise-grid/reprise/internal/history/records"
-	"github.com/reprise-grid/reprise/internal/replay/debugger"
 )
 
 const (

@@ -97,7 +97,7 @@ func (s *Store) open(bytes int64) (*file, error) {
 	if err := s.fs.Remove(Name); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &file{disk: f}, nil
+	return &file{disk: disk.Scratch(f)}, nil
 }
 
 type file struct {

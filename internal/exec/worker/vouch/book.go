@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	// A reply on the disk takes a round trip more, so one of up to shortReply goes there only once the purse is overdrawn.
 	shortReply = 16 << 10
 )
+
+var repeatWaits = backoff.Waits[time.Duration]{First: firstWait, Most: longestWait}
 
 // Book holds the outputs of one run of a copy.
 type Book struct {
@@ -183,7 +186,7 @@ func (b *Book) SetTerm(term uint64) {
 		for i := s.done; s.Channel == gate.Replies && i < s.passed; i++ {
 			b.load.add(s.StreamID, s.outputs[i].weight)
 		}
-		s.attempt = attempt{}
+		s.attempt, s.narrow = attempt{}, false
 		b.schedule(s)
 	}
 }
@@ -228,7 +231,9 @@ func (b *Book) pass(s *stream, n int) {
 			b.load.add(s.StreamID, -o.weight)
 		}
 	}
-	s.sent = max(s.sent, s.passed)
+	if s.sent = max(s.sent, s.passed); s.narrow {
+		b.schedule(s)
+	}
 }
 
 func (b *Book) arrive(s *stream, o *output) {
@@ -301,7 +306,7 @@ func (b *Book) Review(now time.Duration, verified model.Epoch) (open bool, _ err
 			return true, err
 		}
 		if open = true; now >= s.repeatAt {
-			s.wait = min(max(2*s.wait, 2*firstWait), longestWait)
+			s.wait = repeatWaits.After(max(s.wait, firstWait))
 			s.sent, s.repeating = s.passed, true
 		}
 		if s.repeating || s.wanted {

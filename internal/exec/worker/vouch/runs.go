@@ -13,6 +13,10 @@ import (
 // A run takes no more bodies once it has runBytes of them. The gate asks for the rest.
 const runBytes = 4 << 20
 
+// A gate that has had no room for a stream's crossings gets only narrowBytes of them beyond those that have passed, until none is left.
+// If it were sent all again, it would drop most again, and a lane that is behind would spend its time on that.
+const narrowBytes = 256 << 10
+
 // Runs gives send what is to be sent now, which it must not keep. A terse copy sends only the bodies that the gate asks for, as any copy does with those on its disk.
 func (b *Book) Runs(now time.Duration, terse bool, send func(*gate.Run)) error {
 	for _, s := range b.due {
@@ -23,8 +27,18 @@ func (b *Book) Runs(now time.Duration, terse bool, send func(*gate.Run)) error {
 		var bodies [][]byte
 		var err error
 		if s.wanted = s.wanted && s.done <= s.passed && s.passed < end; s.wanted {
-			if bodies, err = b.bodies(s, s.outputs[s.passed:end]); len(bodies) > 0 {
+			s.narrow = s.Channel != gate.Replies && s.outputs[s.passed].shelved == nil
+		}
+		within := s.within(end)
+		if s.narrow = within < end; !terse && s.narrow {
+			end = max(within, from)
+		}
+		if s.wanted {
+			if bodies, err = b.bodies(s, s.outputs[s.passed:within]); len(bodies) > 0 {
 				from, s.wanted, s.supplyAt = s.passed, false, now+longestWait
+				if !terse {
+					end = within
+				}
 			}
 		} else if !terse && !s.repeating {
 			// A new leader gets the marks of those that are done, and then the others whole.

@@ -39,6 +39,8 @@ type stream struct {
 	// oldest is the epoch of the first.
 	oldest model.Epoch
 	due    bool
+	// narrow says that the gate is short of room.
+	narrow bool
 	attempt
 }
 
@@ -73,6 +75,16 @@ func (s *stream) floor() int {
 
 // open reports whether the stream waits for word from the gate.
 func (s *stream) open() bool { return min(s.passed, s.floor()) < s.sent }
+
+// within counts those of the first outputs that the gate has room for.
+func (s *stream) within(end int) int {
+	for i, weight := s.passed, 0; s.narrow && i < end; i++ {
+		if weight += s.outputs[i].weight; weight >= narrowBytes {
+			return i + 1
+		}
+	}
+	return end
+}
 
 // checkStuck returns why the next output may never pass. Digests settle a dispute between copies whose records differ, but not one in a verified epoch.
 func (s *stream) checkStuck(now time.Duration, verified model.Epoch) error {

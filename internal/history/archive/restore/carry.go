@@ -9,8 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
@@ -67,6 +70,8 @@ func (r *Recovery) cutLog(plan *historypb.RecoveryPlan, log *wal.Log) (lost bool
 		if lost = lost || drop || last > kept; drop || last > kept {
 			r.Log.Warn("giving up entries that rest on lost ones", "lane", i, "kept", kept, "had", last)
 		}
+		// If the log has lost its end, the index may still have it, and could pass for that of the entries to come.
+		lost = lost || index.Outruns(disk.Sub(r.FS, keeper.Folder), own.lane, kept)
 		if drop {
 			err = errors.Join(err, log.Seed(&wal.Write{Lane: own.lane, Drop: true}))
 		} else if holds && (last > 0 || slices.Contains(lane.Voters, uint32(r.Node))) {
@@ -110,7 +115,8 @@ func lastPlanned(plan *historypb.RecoveryPlan, id model.LaneID) wal.Entry {
 // lossEntry is the first in the control lane after a loss. It has the next topology, and tells the grid which lanes are set back.
 func lossEntry(plan *historypb.RecoveryPlan, setBack ...uint32) []byte {
 	entry := (&model.Input{Kind: model.KindTopology, Body: model.Marshal(plan.Topology)}).Append(nil)
-	loss := &journalpb.Control{Kind: &journalpb.Control_Loss{Loss: &journalpb.Loss{Lanes: setBack, Draw: model.Checksum([]byte(plan.Lineage))}}}
+	aligned := plan.FromArchive && len(plan.Overhangs) == 0 && rules.InForce(plan.Topology).KeepsCalendars()
+	loss := &journalpb.Control{Kind: &journalpb.Control_Loss{Loss: &journalpb.Loss{Lanes: setBack, Draw: model.Checksum([]byte(plan.Lineage)), Aligned: aligned}}}
 	source := model.SourceOf(model.NodeID(plan.Topology.Lanes[model.ControlLane].Replicas[0]), 0)
 	return (&model.Input{Kind: model.KindControl, Source: source, Body: model.Marshal(loss)}).Append(entry)
 }

@@ -44,8 +44,12 @@ func wantSetBack(t *testing.T, c *nodetest.Cluster, job *reprisev1.Job) {
 	t.Helper()
 	c.Wait(c.Submit(relay, relayOf(4)))
 	got, err := client.Call(t.Context(), c.Client, client.API.GetJob, &reprisev1.GetJobRequest{Job: job.Id})
-	if got.GetJob().GetReason() != reprisev1.Reason_REASON_OUTCOME_UNKNOWN {
-		t.Errorf("a job that was set back keeps its window: %v, %v", got, err)
+	if got.GetJob().GetSetback() != reprisev1.Setback_SETBACK_BOOKED || got.Job.State != reprisev1.JobState_JOB_STATE_RUNNING {
+		t.Errorf("the job is not set back: %v, %v", got, err)
+	}
+	listed, err := client.Call(t.Context(), c.Client, client.API.ListReservations, &reprisev1.ListReservationsRequest{Job: job.Id})
+	if windows := listed.GetReservations(); len(windows) != 1 || windows[0].State != "granted" {
+		t.Errorf("its windows are %v: %v", windows, err)
 	}
 }
 

@@ -27,14 +27,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
-const (
-	// mostGrowth is how far the old cluster may go on between the first node of a rehearsal and the last.
-	mostGrowth   = time.Hour
-	copyAttempts = 3
-)
-
-var errHorizonMoved = errors.New("the old cluster keeps moving its horizon, so its history cannot be copied whole; " +
-	"run `reprise horizon keep forever` there until the restore is done")
+// mostGrowth is how far the old cluster may go on between the first node of a rehearsal and the last.
+const mostGrowth = time.Hour
 
 // Options describe the restore of one journal node. Every journal node of the new
 // cluster is restored with the same From, Archive and Topology.
@@ -68,6 +62,10 @@ type Options struct {
 	Partial bool
 	// Copy gives the new archive its own copy of the history. Otherwise the new cluster goes on reading From.
 	Copy bool
+	// CopyFor, if set, is how long that may take before the rest is left to the new cluster.
+	CopyFor time.Duration
+	// Finalize puts the newest rules in force, even if the history and the configuration have the last release's.
+	Finalize bool
 	// Log, if set, is used in place of the default.
 	Log *slog.Logger
 }
@@ -83,6 +81,10 @@ type End struct {
 	Unverified *Unverified
 	// GivenUp is nil unless the archive has much more of some lanes than can be restored.
 	GivenUp *GivenUp
+	// Copying says that the new cluster has yet to finish its copy of the history.
+	Copying bool
+	// Rules are those under which it goes on.
+	Rules rules.Set
 }
 
 // Node restores one journal node.
@@ -176,12 +178,14 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 		return End{}, suggestPartial(err, o.Partial)
 	}
 	if o.Copy {
-		if err := o.copyHistory(ctx, from, plan, lacks); err != nil {
+		if end.Copying, err = o.copyHistory(ctx, plan); errors.Is(err, archive.ErrOvertaken) {
+			return End{}, fmt.Errorf("%w; set a new `archive`, and restore again", err)
+		} else if err != nil {
 			return End{}, err
 		}
 	}
 	end.Losses, end.Unverified = from.losses(ctx, gap, lacks), unverifiedIn(plan)
-	end.GivenUp = givenUp(from.Cut, end)
+	end.GivenUp, end.Rules = givenUp(from.Cut, end), rules.InForce(plan.Topology)
 	return end, stage(o.FS, plan, func(log *wal.Log) (bool, error) { return false, builder.writeLog(ctx, log) })
 }
 
@@ -194,43 +198,24 @@ func (o Options) inventory(ctx context.Context, kept *archive.Archive, at *histo
 	return lacks, suggestPartial(err, o.Partial)
 }
 
-// copyHistory fails if the copy lacks more than the old archive did. It begins again if the old cluster may have deleted some meanwhile.
-func (o Options) copyHistory(ctx context.Context, from *source, plan *historypb.RecoveryPlan, known archive.Lacks) error {
+// copyHistory reports whether it has left the rest of the copy to the cluster.
+func (o Options) copyHistory(ctx context.Context, plan *historypb.RecoveryPlan) (left bool, _ error) {
 	heir, err := archive.OpenLineage(o.Archive, plan.Lineage)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer heir.Close()
-	for range copyAttempts {
-		before, unread := from.Archive().Horizon(ctx)
-		if unread != nil && !o.Partial {
-			return unread
-		}
-		err = heir.CopyInherited(ctx, func(copied *archive.Archive) error {
-			if after, err := from.Archive().Horizon(ctx); unread == nil && (err != nil || !proto.Equal(before, after)) {
-				return cmp.Or(err, errHorizonMoved)
-			}
-			return checkCopy(ctx, copied, plan.Origin, known)
-		})
-		if !errors.Is(err, errHorizonMoved) {
-			break
-		}
+	if o.CopyFor == 0 {
+		return false, heir.CopyHistory(ctx)
+	} else if debt, err := heir.Debt(ctx); debt != nil || err != nil { // Another node has had its try.
+		return debt != nil, err
 	}
-	return err
-}
-
-func checkCopy(ctx context.Context, copied *archive.Archive, at *historypb.Origin, known archive.Lacks) error {
-	lacks, err := copied.Inventory(ctx, at.Extent)
-	if err == nil && len(lacks.Objects) > len(known.Objects) {
-		err = lacks.Err()
+	limited, cancel := context.WithTimeout(ctx, o.CopyFor)
+	defer cancel()
+	if err := heir.CopyHistory(limited); err == nil || limited.Err() == nil {
+		return false, err
 	}
-	record, unread := copied.Horizon(ctx)
-	if err = cmp.Or(err, unread); err == nil && copied.Wrote(record) && record.Epoch > at.Epoch {
-		return errors.New("the old cluster has moved its horizon past the restored history; set a new `archive`, and restore again")
-	} else if err != nil {
-		return fmt.Errorf("the history has not been copied whole, so repeat the restore: %w", err)
-	}
-	return nil
+	return true, heir.OweCopy(ctx)
 }
 
 // noticesScope is the one in which the restored nodes will look.
@@ -269,6 +254,9 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 		return nil, err
 	}
 	topology, origin := plan.Topology, plan.Origin
+	if topology.Semantics = max(topology.Semantics, begun.GetTopology().GetSemantics()); o.Finalize {
+		topology.Semantics = rules.Latest().Version()
+	}
 	origin.Archive = from.Archive().Location()
 	// Adding a node does not change every machine's copy of the configuration, so the first node's counts.
 	if nodes := begun.GetTopology().GetNodes(); begun != nil {

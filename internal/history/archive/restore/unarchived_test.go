@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/cli/operator"
+	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
@@ -48,7 +48,7 @@ func TestNewJobsHaveAHistoryAfterARecoveryThatLeftNoIndexAndNoArchive(t *testing
 		c.AcceptLoss = false
 		c.Start(journals...)
 	}
-	if list, err := c.History().Catalog(t.Context(), all, 0); !errors.Is(err, cluster.ErrArchiveDown) {
+	if list, err := c.History().Catalog(t.Context(), all, 0); !errors.Is(err, history.ErrArchiveDown) {
 		t.Errorf("the catalog lists %v, %v", list, err)
 	}
 

@@ -14,7 +14,7 @@ import (
 	_ "gocloud.dev/blob/s3blob" // Registers s3:// URLs.
 	"gocloud.dev/gcerrors"
 
-	"github.com/reprise-grid/reprise/internal/history"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 const (

@@ -23,6 +23,7 @@ var (
 type Memory struct {
 	location  string
 	roundTrip atomic.Int64
+	delay     atomic.Pointer[func(key string)]
 
 	mu      sync.Mutex
 	objects map[string][]byte
@@ -50,6 +51,9 @@ func (m *Memory) SetFault(fault Fault) {
 
 // SetRoundTrip has each call take a time, as a distant bucket's does.
 func (m *Memory) SetRoundTrip(d time.Duration) { m.roundTrip.Store(int64(d)) }
+
+// SetDelay has each call wait for a function first, which holds up no other call.
+func (m *Memory) SetDelay(wait func(key string)) { m.delay.Store(&wait) }
 
 // KeepDates has the store read the clock at each write. Otherwise all its objects are old.
 func (m *Memory) KeepDates() {
@@ -81,6 +85,9 @@ func (m *Memory) SetObjects(objects map[string][]byte) {
 
 func (m *Memory) call(key string, writes bool, act func()) error {
 	time.Sleep(time.Duration(m.roundTrip.Load()))
+	if wait := m.delay.Load(); wait != nil {
+		(*wait)(key)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var (

@@ -90,7 +90,7 @@ func (d *Desk) Tick() {
 func (d *Desk) BeginEpoch(seal model.Seal, packed []byte) {
 	d.writer.BeginEpoch(seal, packed)
 	d.workers.beginEpoch(seal.Epoch, d.env.Uptime())
-	d.clock = clock{setAt: d.env.Uptime()}
+	d.clock.setAt = d.env.Uptime()
 	d.retryEarly()
 	d.writer.Propose()
 }

@@ -63,6 +63,8 @@ func WellFormed(lane model.LaneID, in *model.Input) error {
 		return fmt.Errorf("an input of %d bytes is past the limit of %d", len(in.Body), model.MaxBody)
 	case in.Seq == 0 && in.Kind != model.KindControl:
 		return errors.New("inputs are numbered from 1")
+	case in.Followed:
+		return errors.New("only a lane may say that a crossing is followed")
 	case in.Kind == model.KindCrossing && (len(in.Body) == 0 || in.Check != model.Checksum(in.Body)):
 		return errors.New("a crossing does not match its hash")
 	}

@@ -33,6 +33,8 @@ type line struct {
 	name        lineName
 	offers      []*offer
 	work, bytes int
+	// served says that one of its offers has been admitted.
+	served bool
 
 	rank, ticket uint64
 	index        int

@@ -17,7 +17,7 @@ const (
 )
 
 // clock is what a desk knows of its cells' clock, in uptime.
-type clock struct{ setAt, awaitedUntil time.Duration }
+type clock struct{ setAt, awaitedFrom, awaitedUntil time.Duration }
 
 func (c *clock) awaited() bool { return c.awaitedUntil != 0 }
 
@@ -29,6 +29,17 @@ func (c *clock) givesUp(now time.Duration) bool {
 	return over
 }
 
+// EndMarkers follows the markers that came together, of which only the last tells the time.
+func (d *Desk) EndMarkers() {
+	if d.clock.awaited() && d.clock.setAt >= d.clock.awaitedFrom {
+		d.clock.awaitedUntil = 0
+		d.retryEarly()
+	}
+}
+
+// AwaitsEpoch reports whether some offer waits for a marker.
+func (d *Desk) AwaitsEpoch() bool { return d.early.first() != nil }
+
 // awaitMarker comes before an offer is admitted. Nothing waits for a marker that is long overdue.
 func (d *Desk) awaitMarker(inputs []byte) {
 	now := d.env.Uptime()
@@ -38,7 +49,7 @@ func (d *Desk) awaitMarker(inputs []byte) {
 	for in := range model.Inputs(inputs) {
 		if in.Kind == model.KindClient || in.Kind == model.KindResults {
 			d.writer.KeepBusy()
-			d.clock.awaitedUntil = now + markerPatience
+			d.clock.awaitedFrom, d.clock.awaitedUntil = now, now+markerPatience
 			return
 		}
 	}

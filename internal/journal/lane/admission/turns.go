@@ -108,10 +108,14 @@ func (d *Desk) Pace(position uint64, lag time.Duration) {
 		} else if len(t.batches) > 0 {
 			t.finish(position, 0, d.goal(c), now)
 		}
-		for l := t.first(); l != nil && d.turnsLeft(c) > 0 && d.admitting() && !d.writer.Swamped(); l = t.first() {
-			o := l.offers[0]
-			t.serving = l.rank
-			work, whole := d.admit(o, false)
+		for l := t.first(); l != nil && d.admitting() && !d.writer.Swamped(); l = t.first() {
+			// One who found the pass full takes it once there is room.
+			o, passing := l.offers[0], d.turnsLeft(c) <= 0
+			if passing && (l.served || !terms[c].isNew || !t.letsPass(o.work)) {
+				break
+			}
+			t.serving, l.served = l.rank, true
+			work, whole := d.admit(o, passing)
 			if whole {
 				d.release(t.pop(l))
 			}

@@ -397,3 +397,20 @@ func TestTheWorkersLagIsThatOfTheMedianShardsSecondCopy(t *testing.T) {
 		t.Errorf("it is %v", lag)
 	}
 }
+
+// The hog's first starts fill both a new leader's window and the pass, and take the grid half a second.
+func TestANewcomerWhoFindsThePassFullTakesItOnceItClears(t *testing.T) {
+	for comesIn := range 20 {
+		r := newRig(model.ControlLane, 2*time.Millisecond)
+		var id uint64
+		for epoch := range 100 {
+			if r.flood("hog", 40); epoch == comesIn {
+				id = r.submit(2, "ada", "first")
+			}
+			r.seal(0)
+		}
+		if !r.admitted(id) || r.waits[id] > 100*time.Millisecond {
+			t.Errorf("ada came in epoch %d, and waited %v: %v", comesIn, r.waits[id], r.refusals[id])
+		}
+	}
+}

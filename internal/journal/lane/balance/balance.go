@@ -41,10 +41,12 @@ type Sample struct {
 	// Bytes counts since the lane began.
 	Bytes             uint64
 	Millicores, Cells int
+	// Workers run its copies.
+	Workers int
 }
 
 // Load is a lane's of late.
-type Load struct{ BytesPerS, Millicores, Cells float64 }
+type Load struct{ BytesPerS, Millicores, Cells, Workers float64 }
 
 type lane struct {
 	Load
@@ -82,7 +84,7 @@ func (m *Meter) Note(now time.Duration, id model.LaneID, s Sample) {
 	follow(&l.BytesPerS, &l.recent.BytesPerS, float64(s.Bytes-l.last.Bytes)/elapsed.Seconds())
 	follow(&l.Millicores, &l.recent.Millicores, float64(s.Millicores))
 	follow(&l.Cells, &l.recent.Cells, float64(s.Cells))
-	l.last, l.at, l.measured = s, now, true
+	l.Workers, l.last, l.at, l.measured = float64(s.Workers), s, now, true
 }
 
 // Silent reports whether a lane has not been heard for some time.

@@ -19,13 +19,13 @@ func TestOnlyLanesThatAreWellAheadGiveUpTurns(t *testing.T) {
 		want  []uint32
 	}{
 		"idle":                {[]Load{{}, {}}, nil},
-		"light":               {[]Load{{1e6, 300, 40}, {}}, nil},
-		"full and near even":  {[]Load{{20e6, 0, 2000}, {17e6, 0, 2000}}, nil},
-		"two streams":         {[]Load{{10e6, 0, 1}, {}, {10e6, 0, 1}}, []uint32{2, 0, 2}},
-		"one among many":      {[]Load{{11e6, 0, 101}, {1e6, 0, 100}}, []uint32{315, 0}},
-		"computing":           {[]Load{{0, 4000, 8}, {0, 1000, 2}}, []uint32{12, 0}},
-		"a new lane":          {[]Load{{0, 0, 4096}, {}}, []uint32{8192, 0}},
-		"its jobs have ended": {[]Load{{10e6, 0, 0}, {}}, []uint32{2, 0}},
+		"light":               {[]Load{{1e6, 300, 40, 0}, {}}, nil},
+		"full and near even":  {[]Load{{20e6, 0, 2000, 0}, {17e6, 0, 2000, 0}}, nil},
+		"two streams":         {[]Load{{10e6, 0, 1, 0}, {}, {10e6, 0, 1, 0}}, []uint32{2, 0, 2}},
+		"one among many":      {[]Load{{11e6, 0, 101, 0}, {1e6, 0, 100, 0}}, []uint32{315, 0}},
+		"computing":           {[]Load{{0, 4000, 8, 0}, {0, 1000, 2, 0}}, []uint32{12, 0}},
+		"a new lane":          {[]Load{{0, 0, 4096, 0}, {}}, []uint32{8192, 0}},
+		"its jobs have ended": {[]Load{{10e6, 0, 0, 0}, {}}, []uint32{2, 0}},
 	} {
 		if got := (Survey{Loads: c.loads}).Passes(limits); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the lanes give up %v turns, want %v", name, got, c.want)
@@ -144,5 +144,16 @@ func TestBurstsCountForLittleMoreThanTheirMean(t *testing.T) {
 	}
 	if s, _ := m.Survey(now, 1); math.Abs(s.Loads[0].BytesPerS-10e6) > 2.5e6 {
 		t.Errorf("10 MB/s was measured as %v", s)
+	}
+}
+
+func TestTheScarcestThingSetsTheLanesNeeded(t *testing.T) {
+	for load, want := range map[Load]int{
+		{}: 0, {BytesPerS: 10e6, Millicores: 1200, Cells: 1650, Workers: 8}: 2,
+		{BytesPerS: 20e6}: 4, {Millicores: 7000}: 3, {Cells: 16500}: 17, {Workers: 48}: 3,
+	} {
+		if got := (Survey{Loads: []Load{load, load}}).Needed(Limits{}.OrDefaults()); got != want {
+			t.Errorf("two lanes with %+v each need %d, want %d", load, got, want)
+		}
 	}
 }

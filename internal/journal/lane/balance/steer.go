@@ -33,3 +33,16 @@ func (s Survey) Passes(limits Limits) (passes []uint32) {
 	}
 	return passes
 }
+
+// Lanes are added before they are full, since only new jobs can go there. Jobs come before their load, so cells count soonest.
+const roomyBytes, roomyCores, roomyCells, roomyWorkers = 0.6, 0.75, 0.4, 32
+
+// Needed returns among how many lanes the load would leave each some room.
+func (s Survey) Needed(limits Limits) int {
+	var all Load
+	for _, l := range s.Loads {
+		all = Load{all.BytesPerS + l.BytesPerS, all.Millicores + l.Millicores, all.Cells + l.Cells, all.Workers + l.Workers}
+	}
+	return int(math.Ceil(max(all.BytesPerS/limits.BytesPerS/roomyBytes, all.Millicores/limits.Millicores/roomyCores,
+		all.Cells/limits.Cells/roomyCells, all.Workers/roomyWorkers)))
+}

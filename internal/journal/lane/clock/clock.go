@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
 
 const (
@@ -29,7 +28,7 @@ const (
 	briefStop  = 5 * time.Minute
 	// unsealedRun is how long agents may have run their devices after the last seal before a stop: an idle epoch and an election.
 	// A start that has no clock to go by skips that much. Under rules without leases, an agent that has restarted too would run those windows again.
-	unsealedRun = 2 * logbook.IdleEpoch
+	unsealedRun = time.Duration(model.BlindGap)
 	// tieBreakWait is how long a start waits for more clocks, while those that it has heard disagree.
 	tieBreakWait = 10 * time.Second
 	// settingWait is how long a start keeps devices idle while the clocks are behind its last seal. They say nothing of how long the stop was,
@@ -49,6 +48,8 @@ type logicalClock struct {
 	// offset is logical time less this node's uptime. It was last changed at that uptime.
 	offset model.Time
 	at     time.Duration
+	// leaptTo is the latest time to which it was set without having run there, by more than an agent's clock may be out.
+	leaptTo model.Time
 }
 
 // now returns 0 while the time is unknown.
@@ -60,6 +61,9 @@ func (c *logicalClock) now(uptime time.Duration) model.Time {
 }
 
 func (c *logicalClock) set(now model.Time, uptime time.Duration) {
+	if now > c.now(uptime)+model.Lead || now < c.leaptTo {
+		c.leaptTo = now
+	}
 	c.known, c.offset, c.at = true, now-model.Time(uptime), uptime
 }
 

@@ -309,3 +309,39 @@ func TestOneClockThatIsBehindLetsNoWindowRunLate(t *testing.T) {
 		t.Errorf("devices run while logical time is %v off", off)
 	}
 }
+
+// A leap must be marked once, since each mark prolongs the waits for agents.
+func TestOnlyTheSealAfterALeapIsMarked(t *testing.T) {
+	marks := func(r *timeRig, lasts, skew time.Duration) (count int) {
+		for range lasts / logbook.IdleEpoch {
+			before := model.Seal{Time: r.last}
+			if r.run(logbook.IdleEpoch, skew, skew, skew); (&Pilot{helm: r.helm}).LeaptSince(before) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, skew := range []time.Duration{0, time.Minute, year, -time.Hour} {
+		r := newTimeRig(t)
+		r.last = trueStart - model.Time(time.Second)
+		if got := marks(r, time.Minute, skew); got != 1 {
+			t.Errorf("a start with clocks %v ahead marks %d seals", skew, got)
+		}
+	}
+	for skew, want := range map[time.Duration]int{0: 0, 40 * time.Millisecond: 0, 200 * time.Millisecond: 1, time.Hour: 1, -time.Hour: 0} {
+		r := newTimeRig(t)
+		if got := marks(r, time.Second, 0) + marks(r, time.Minute, skew); got != want {
+			t.Errorf("a founding and a step of %v mark %d seals, not %d", skew, got, want)
+		}
+	}
+	// The last leader told its time, but may not have sealed it.
+	for step, want := range map[model.Time]int{0: 0, model.Time(time.Second): 1} {
+		r := newTimeRig(t)
+		r.helm.hear(trueStart, 0)
+		r.last = trueStart
+		r.helm.hear(trueStart+step, 0)
+		if got := marks(r, time.Minute, 0); got != want {
+			t.Errorf("after a predecessor's step of %v, a new leader marks %d seals", time.Duration(step), got)
+		}
+	}
+}

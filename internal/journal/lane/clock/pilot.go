@@ -60,6 +60,9 @@ func (p *Pilot) Next(seal model.Seal, topology *journalpb.Topology) (model.Time,
 // Doubted reports whether the time went on from a stop and most clocks have not met it since, or whether most have stepped far ahead of it.
 func (p *Pilot) Doubted() bool { return p.helm.doubted || p.outrun }
 
+// LeaptSince reports whether logical time has been set forward since a seal, under this leader or an earlier one.
+func (p *Pilot) LeaptSince(seal model.Seal) bool { return seal.Time != 0 && p.helm.leaptTo > seal.Time }
+
 func (p *Pilot) ownClock() ownClock { return ownClock{p.env.Self().Node, p.keeper.id, p.env.Now()} }
 
 // Inherit keeps the doubt of an earlier leader's seal until the clocks are known. One that must last longer comes with logical time itself.

@@ -20,10 +20,30 @@ func (c *Leader) laneAdvice() string {
 	return adviseLanes(c.topology, len(c.staff.roster.Usable(c.topology.Drained)), survey.Loads, c.settings.Limits.OrDefaults())
 }
 
+func (c *Leader) neededLanes() int {
+	survey, _ := c.standby.meter.Survey(c.env.Uptime(), len(c.topology.Lanes)-1)
+	return neededLanes(c.topology, len(c.staff.roster.Usable(c.topology.Drained)), survey, c.settings.Limits.OrDefaults())
+}
+
+// neededLanes returns how many the load needs, as far as more would help.
+func neededLanes(topology *journalpb.Topology, workers int, survey balance.Survey, limits balance.Limits) int {
+	if onLoopback(topology) {
+		return 0 // More lanes add no cores there.
+	}
+	needed := min(survey.Needed(limits), placement.MostLanes(machines(topology), workers))
+	for _, load := range survey.Loads {
+		if load.Workers > placement.Copies+1 { // Lanes share the workers evenly, and its running jobs could not do with fewer.
+			needed = min(needed, workers/int(load.Workers))
+		}
+	}
+	return needed
+}
+
 // adviseLanes says why more lanes would help, or returns "".
 func adviseLanes(topology *journalpb.Topology, workers int, loads []balance.Load, limits balance.Limits) string {
 	lanes := len(topology.Lanes) - 1
-	if more := placement.LanesFor(workers) - lanes; more > 0 && !onLoopback(topology) {
+	crowded := slices.ContainsFunc(loads, func(l balance.Load) bool { return l.Workers >= nearlyFull*placement.MostWorkers })
+	if more := placement.LanesFor(workers) - lanes; more > 0 && crowded && !onLoopback(topology) {
 		return fmt.Sprintf("%d of %d workers can get no work, since a lane uses at most %d; run `reprise cluster add-lane %d`",
 			workers-lanes*placement.MostWorkers, workers, placement.MostWorkers, more)
 	}

@@ -128,6 +128,7 @@ func (c *Leader) receiveFromJournal(from actor.Addr, msg any) {
 			WrongClocks: c.pilot.WrongClocks(),
 			SilentLanes: c.silentLanes(),
 			LaneAdvice:  c.laneAdvice(),
+			NeededLanes: uint32(c.neededLanes()),
 		})
 	case *meshpb.SetTopology:
 		c.changeTopology(from, m)

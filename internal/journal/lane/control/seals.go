@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
@@ -62,6 +63,7 @@ func (c *Leader) trySeal() bool {
 		Epoch: c.writer.Epoch + 1, Time: max(now, c.seal.Time+1), Lanes: len(c.topology.Lanes) - 1,
 		Semantics: c.writer.Semantics(), Settled: max(c.seal.Settled, c.settled()), Chained: c.chain.epoch, Doubted: c.pilot.Doubted(),
 	}
+	next.Leapt = rules.Of(next).OutwaitsLeaps() && c.pilot.LeaptSince(c.seal)
 	if c.checkpointTime == 0 {
 		c.checkpointTime = next.Time
 	}

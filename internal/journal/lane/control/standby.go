@@ -108,7 +108,7 @@ func (s *Standby) report(lane int) *meshpb.LaneReport {
 
 func (s *Standby) noteLoad(m *meshpb.LaneReport) {
 	if m.Lane <= model.MaxLanes {
-		s.meter.Note(s.env.Uptime(), model.LaneID(m.Lane), balance.Sample{Bytes: m.Bytes, Millicores: int(m.Millicores), Cells: int(m.Cells)})
+		s.meter.Note(s.env.Uptime(), model.LaneID(m.Lane), balance.Sample{Bytes: m.Bytes, Millicores: int(m.Millicores), Cells: int(m.Cells), Workers: int(m.Workers)})
 	}
 }
 

@@ -171,8 +171,9 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)
 	c.Placement.NoteDelay(from.Node, c.timeHello(from.Node, m))
 	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now), Replica: uint32(c.env.Self().Node), Feeder: uint32(c.feeders.of(from.Node))}
+	reply.Whole, reply.AccountGap = c.feeders.whole[from.Node], int64(c.writer.AccountGap())
 	if c.log.Raft.Heavy() {
-		reply.AccountGap = int64(heavyAccountGap)
+		reply.AccountGap = max(reply.AccountGap, int64(heavyAccountGap))
 	}
 	if len(followers) > 0 { // A worker that catches up then costs the leader nothing.
 		reply.Replica = uint32(followers[from.Node.Number()%len(followers)])

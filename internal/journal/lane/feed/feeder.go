@@ -56,8 +56,8 @@ type subscriber struct {
 	entries [][]byte
 	bytes   int
 	// told is the news that it has. A renewal clears that, and is thereby answered.
-	told          *meshpb.LaneNews
-	reading, gone bool
+	told                         *meshpb.LaneNews
+	reading, gone, committedOnly bool
 }
 
 func (s *subscriber) next() uint64 { return s.first + uint64(len(s.entries)) }
@@ -95,7 +95,7 @@ func (f *Feeder) Subscribe(from actor.Addr, m *meshpb.Subscribe) {
 			s.shards, s.entries, s.bytes = shards, nil, 0
 		}
 		s.limit, s.expires, s.told = max(s.limit, m.Limit), f.log.Env.Uptime()+lease, nil
-		f.unsent = true
+		s.committedOnly, f.unsent = m.CommittedOnly, true
 	}
 }
 
@@ -170,7 +170,7 @@ func (f *Feeder) serve(s *subscriber) {
 		}
 	}
 	// Only a tap can undo what it has run, and only whole entries can be handed back.
-	for s.addr.Port == actor.TapPort(lane) && s.shards == All(lane) && s.sent < s.limit {
+	for s.addr.Port == actor.TapPort(lane) && s.shards == All(lane) && !s.committedOnly && s.sent < s.limit {
 		if s.add(lane, f.log.Raft.Ahead()); s.bytes < messageBytes {
 			break
 		}

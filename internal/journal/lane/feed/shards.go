@@ -8,8 +8,8 @@ type Shards uint32
 // All returns every shard of a lane.
 func All(lane model.LaneID) Shards { return 1<<lane.Shards() - 1 }
 
-// Whole reports whether a worker with that many of a data lane's shards is fed whole entries.
-// Only those come before their commit, which is worth up to twice the bytes.
+// Whole reports whether a worker with that many of a data lane's shards is always fed whole entries.
+// Only those come before their commit, which is worth up to twice the bytes. Others get them while links have room.
 func Whole(shards int) bool { return 2*shards >= model.ShardsPerLane }
 
 // Has reports whether a shard is among them.

@@ -94,12 +94,18 @@ func New(term uint64, delivered model.Epoch) *Gate {
 // Take counts a worker's word. What it meant for another term counts only for commands.
 func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch) {
 	g.out.Commands = append(g.out.Commands, g.commands.Take(worker, m.Commands)...)
-	if !g.Cover(worker, m.Shard, m.Coverage) {
-		return
+	if g.Cover(worker, m.Shard, m.Coverage) {
+		g.takeRuns(worker, m, Replies)
 	}
+}
+
+// TakeCrossings counts only those, which are the same in every term.
+func (g *Gate) TakeCrossings(worker model.NodeID, m *meshpb.Vouch) { g.takeRuns(worker, m, Replies-1) }
+
+func (g *Gate) takeRuns(worker model.NodeID, m *meshpb.Vouch, lastChannel uint32) {
 	for run := range Runs(m) {
 		id := run.StreamID
-		if id.Cell.Shard() != int(m.Shard) || id.Channel > Replies {
+		if id.Cell.Shard() != int(m.Shard) || id.Channel > lastChannel {
 			continue
 		}
 		s := g.streams[id]

@@ -142,9 +142,12 @@ type vote struct {
 	body []byte
 }
 
-// cast replaces the worker's earlier vote, and returns by how many bytes the ballot has grown.
+// cast replaces the worker's earlier vote, and returns by how many bytes the ballot has grown. It keeps equal bodies once.
 func (b *ballot) cast(v vote) (grown int) {
 	at := slices.IndexFunc(b.votes, func(earlier vote) bool { return earlier.worker == v.worker })
+	if slices.ContainsFunc(b.votes, func(other vote) bool { return other.mark == v.mark && other.body != nil }) {
+		v.body = nil
+	}
 	if at < 0 {
 		b.votes = append(b.votes, v)
 		return len(v.body)

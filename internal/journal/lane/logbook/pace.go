@@ -1,19 +1,27 @@
 package logbook
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// A lane's cost follows its packets, so one rule spaces them all. The lane has a beat, which lengthens when its
-// commits queue. In each beat the leader proposes one entry, and its producers share offersPerBeat offers.
-// Feeds, replies and acknowledgements follow the entries, and so need no timer of their own.
+// A lane's cost follows its packets, so one rule spaces them all. The lane has a beat, in which the leader proposes one entry,
+// and its producers share offersPerBeat offers. Feeds, accounts, replies and acknowledgements follow those.
+//
+// The beat is the longest that any of these ask for: the number of lanes, the lane's load, and distance.
 const (
 	shortestBeat = 250 * time.Microsecond
 	longestBeat  = 5 * time.Millisecond
+	// The lanes share the entries that one would have, until each has sharedBeat. So a load costs the same however it is spread.
+	// That holds in full once they log heavyBytes together: a lone closed loop would only wait.
+	sharedBeat = 2 * time.Millisecond
 	// A lane that logs heavyBytes in a tick stirs most of its shards with each entry. A beat under heavyBeat then only costs cores.
 	heavyBytes, heavyBeat = 1 << 20, 600 * time.Microsecond
+	// Jitter delays some commits, as a queue does. So unless all of a tick's are late, they lengthen the beat only as far
+	// as the lane's bytes can explain: to lightBeat, or to longestBeat once those reach fullBytes in a tick.
+	lightBeat, fullBytes = time.Millisecond, 3 << 20
 	// A control input does nothing before its seal.
 	controlBeat   = DefaultEpoch
 	offersPerBeat = 10
@@ -36,9 +44,11 @@ type pace struct {
 	usual  time.Duration
 	floors [2]time.Duration
 	ticks  int
-	// bytes have been proposed since the last tick, and heavy says that many were in the one before.
-	bytes int
-	heavy bool
+	// bytes have been proposed since the last tick, and load in the one before.
+	bytes, load int
+	// fastest is that commit since the last tick, or 0, and standing is that of the one before.
+	fastest, standing time.Duration
+	lanes             int
 	// heard holds the workers and agents that have made offers since the last tick, and producers counts those before it.
 	heard     map[model.NodeID]struct{}
 	producers int
@@ -54,7 +64,7 @@ func newPace(lane model.LaneID) pace {
 
 func (p *pace) committed(took time.Duration) {
 	p.usual += (took - p.usual) / 16
-	p.floors[0] = min(p.floors[0], took)
+	p.floors[0], p.fastest = min(p.floors[0], took), min(cmp.Or(p.fastest, took), took)
 }
 
 func (p *pace) offered(by model.NodeID) {
@@ -63,8 +73,9 @@ func (p *pace) offered(by model.NodeID) {
 	}
 }
 
-func (p *pace) tick() {
-	p.producers, p.heavy, p.bytes = len(p.heard), p.bytes >= heavyBytes, 0
+func (p *pace) tick(lanes int) {
+	p.producers, p.load, p.bytes, p.lanes = len(p.heard), p.bytes, 0, lanes
+	p.standing, p.fastest = cmp.Or(p.fastest, p.standing), 0
 	clear(p.heard)
 	if p.ticks++; p.ticks%floorTicks == 0 {
 		p.floors = [2]time.Duration{time.Hour, p.floors[0]}
@@ -80,8 +91,10 @@ func (p *pace) calmBeat() time.Duration {
 
 // beat is the mean time between two entries of a busy lane. The distance between the replicas is in the floor, so it counts as no queue.
 func (p *pace) beat() time.Duration {
-	beat := max(p.calmBeat(), min((p.usual-p.floor())/beatsPerQueue, longestBeat))
-	if p.heavy {
+	shared := min(shortestBeat*time.Duration(p.lanes), sharedBeat) * time.Duration(min(p.load*p.lanes, heavyBytes)) / heavyBytes
+	explained := max(lightBeat, longestBeat*time.Duration(p.load)/fullBytes, (p.standing-p.floor())/beatsPerQueue)
+	beat := max(p.calmBeat(), shared, min((p.usual-p.floor())/beatsPerQueue, explained, longestBeat))
+	if p.load >= heavyBytes {
 		return max(beat, heavyBeat)
 	}
 	return beat

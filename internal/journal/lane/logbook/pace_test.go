@@ -25,11 +25,12 @@ func TestTheBeatFollowsQueuesAndHardlyDistance(t *testing.T) {
 	} {
 		p := newPace(1)
 		p.committed(c.floor)
+		p.tick(1)
 		for i := range 1000 {
 			p.committed(c.usual)
 			p.offered(model.NodeOf(model.Worker, 1+i%c.producers))
 		}
-		p.tick()
+		p.tick(1)
 		if beat, gap := p.beat().Round(ms/100), p.offerGap().Round(ms/100); beat != c.beat || gap != c.gap {
 			t.Errorf("%s: a beat of %v and a gap of %v, want %v and %v", c.name, beat, gap, c.beat, c.gap)
 		}
@@ -61,8 +62,35 @@ func TestOnlyAHeavyLaneGivesUpTheShortestBeat(t *testing.T) {
 		beat  time.Duration
 	}{{heavyBytes / 2, shortestBeat}, {heavyBytes, heavyBeat}, {heavyBytes / 2, shortestBeat}} {
 		p.bytes += tick.bytes
-		if p.tick(); p.beat() != tick.beat {
+		if p.tick(1); p.beat() != tick.beat {
 			t.Errorf("after a tick of %d bytes the beat is %v; want %v", tick.bytes, p.beat(), tick.beat)
+		}
+	}
+}
+
+func TestJitterLengthensTheBeatOnlyAsFarAsTheLoadExplains(t *testing.T) {
+	for bytes, want := range map[int]time.Duration{0: lightBeat, fullBytes / 2: longestBeat / 2, 2 * fullBytes: longestBeat} {
+		p := newPace(1)
+		for i := range 100 {
+			p.committed(time.Duration(2+i%5*10) * time.Millisecond)
+		}
+		p.bytes = bytes
+		if p.tick(1); p.beat() != want {
+			t.Errorf("after a tick of %d bytes the beat is %v; want %v", bytes, p.beat(), want)
+		}
+	}
+}
+
+func TestLoadedLanesShareTheEntriesOfOne(t *testing.T) {
+	for _, c := range []struct {
+		lanes, bytes int
+		want         time.Duration
+	}{{1, heavyBytes / 2, shortestBeat}, {4, heavyBytes / 4, 4 * shortestBeat}, {100, heavyBytes / 4, sharedBeat}, {8, heavyBytes / 16, sharedBeat / 2}, {8, 1000, shortestBeat}} {
+		p := newPace(1)
+		p.committed(time.Millisecond)
+		p.bytes = c.bytes
+		if p.tick(c.lanes); p.beat() != c.want {
+			t.Errorf("one of %d lanes, with %d bytes in a tick, has a beat of %v; want %v", c.lanes, c.bytes, p.beat(), c.want)
 		}
 	}
 }

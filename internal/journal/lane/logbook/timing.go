@@ -11,7 +11,7 @@ import (
 // timedEntries cover a second at the shortest beat.
 const timedEntries = 4096
 
-// timing serves only the times of stages.
+// timing has the times of stages.
 type timing struct {
 	// openedAt is when the open entry took its first input of a stream, or 0.
 	openedAt time.Duration
@@ -40,14 +40,17 @@ func commitStage(lane model.LaneID) stages.Stage {
 }
 
 // TimeVouch notes that a copy has run this term's entries through an index. One too old to be remembered counts as the oldest that is.
-func (w *Writer) TimeVouch(index uint64) {
+// It returns how long ago that was proposed, or 0 if it cannot tell.
+func (w *Writer) TimeVouch(index uint64) (took time.Duration) {
 	if index > w.proposed {
-		return
+		return 0
 	}
 	if w.proposed-index >= timedEntries {
 		index = w.proposed + 1
 	}
 	if at := w.timing.recent[index%timedEntries]; at != 0 {
-		stages.Vouch.Took(w.env.Uptime() - at)
+		took = w.env.Uptime() - at
+		stages.Vouch.Took(took)
 	}
+	return took
 }

@@ -39,7 +39,9 @@ type Writer struct {
 	draft   *ledger.Draft
 	refused func(cause error)
 
-	entry       []byte
+	entry []byte
+	// unfollowed has, for each cell, where in entry its latest crossing from another part lies.
+	unfollowed  map[model.CellID]int
 	proposed    uint64
 	spacing     actor.Spacing
 	uncommitted []proposal
@@ -73,7 +75,7 @@ func NewWriter(env actor.Env, log *Log, term uint64, semantics uint32, refused f
 	return &Writer{
 		Term: term, Epoch: books.Seal.Epoch, Streams: books.Streams.Clone(), Undecided: books.Undecided,
 		env: env, log: log, semantics: semantics, draft: books.Draft(), refused: refused, proposed: books.Index,
-		pace: newPace(log.Lane), busyUntil: env.Uptime() + BusyFor,
+		unfollowed: map[model.CellID]int{}, pace: newPace(log.Lane), busyUntil: env.Uptime() + BusyFor,
 	}
 }
 
@@ -127,7 +129,12 @@ func (w *Writer) OfferGap(of actor.Addr) time.Duration {
 }
 
 // Tick is called every TickEvery.
-func (w *Writer) Tick() { w.pace.tick() }
+func (w *Writer) Tick() { w.pace.tick(len(w.log.Topology.Lanes) - 1) }
+
+// AccountGap returns how far apart a worker's accounts should be. It nears the beat as lanes multiply the packets. A sole lane saves too little for the wait.
+func (w *Writer) AccountGap() time.Duration {
+	return w.pace.beat() - w.pace.beat()/time.Duration(max(1, w.pace.lanes))
+}
 
 // Ride has add called on the next beat, in place of any that waits. The entries that it closes then share that beat's packets and sync.
 func (w *Writer) Ride(add func()) { w.riding = add }
@@ -164,6 +171,12 @@ func (w *Writer) Add(in *model.Input) {
 func (w *Writer) Admit(in *model.Input, packed []byte) {
 	w.Streams.Note(in)
 	w.timing.admitted(w.env)
+	if in.BetweenParts() && w.Rules().GathersCrossings() {
+		if at, found := w.unfollowed[in.Cell]; found {
+			model.SetFollowed(w.entry[at:])
+		}
+		w.unfollowed[in.Cell] = len(w.entry)
+	}
 	if w.entry = append(w.entry, packed...); len(w.entry) >= entryBytes {
 		w.Propose()
 	}
@@ -217,6 +230,7 @@ func (w *Writer) Propose() {
 	w.timing.proposed(w.log.Lane, index, now)
 	w.pace.bytes += len(w.entry)
 	w.proposed, w.entry = index, w.entry[:0]
+	clear(w.unfollowed)
 	w.spacing.Note(now, w.pace.beat())
 	if w.uncommitted = append(w.uncommitted, proposal{index, now}); cap(w.entry) > 4*entryBytes {
 		w.entry = nil

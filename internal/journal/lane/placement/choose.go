@@ -22,6 +22,21 @@ func (m *member) bears(e ease, millicores int, bytes int64) bool {
 	return m.busy+millicores < m.millicores/e.cores && (m.room == 0 || m.used+bytes <= m.room/int64(e.memory))
 }
 
+// takes reports whether a worker has room for a new copy, and could run all that must catch up at twice their lane's pace.
+func (m *member) takes(e ease, s *Shard, bytes int64) bool {
+	const feedMillicores = 500 // for the packets and entries of a lane, which no copy's load includes
+	return m.bears(e, s.Millicores, bytes) && (m.catchingUp == 0 || m.busy+m.catchingUp+2*s.Millicores+feedMillicores < m.millicores)
+}
+
+// easeFor returns the ease that a worker must keep if it takes a copy from the leavers.
+// A late worker's needs leisure, or it would soon be shed to that worker again.
+func (l *Lane) easeFor(leavers ...model.NodeID) ease {
+	if slices.ContainsFunc(leavers, func(node model.NodeID) bool { return l.late(l.member(node)) }) {
+		return atLeisure
+	}
+	return atEase
+}
+
 // Cores notes the millicores that a worker which has said Hello has for the lane.
 func (l *Lane) Cores(node model.NodeID, millicores int) { l.member(node).millicores = millicores }
 
@@ -46,18 +61,21 @@ func (l *Lane) unwanted(shard int, m *member) bool {
 
 // choose returns the best worker for another copy of a shard that some workers may leave, or nil. Every new copy goes where it says.
 func (l *Lane) choose(shard int, s *Shard, leavers ...model.NodeID) *member {
-	const sharedZone, lastResort = 1 << 24, 1 << 30
+	const late, sharedZone, lastResort = 1 << 22, 1 << 24, 1 << 30
 	if len(l.members) == len(l.Workers[shard]) {
 		return nil
 	}
 	var best *member
-	bestCost, staying := 0, l.zonesBesides(shard, leavers...)
+	bestCost, staying, e := 0, l.zonesBesides(shard, leavers...), l.easeFor(leavers...)
 	for _, m := range l.members {
 		cost := m.load + m.crowdingCost(l.bytes[shard])
-		if m.bears(atEase, s.Millicores, l.bytes[shard]) {
+		if m.takes(e, s, l.bytes[shard]) {
 			cost = -1 - m.copies
 		}
 		cost += sharedZone * staying.With(m.zone)
+		if l.late(m) {
+			cost += late
+		}
 		if l.unwanted(shard, m) {
 			cost += lastResort
 		}
@@ -78,17 +96,17 @@ func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 	}
 	for shard := range shards {
 		s := &shards[shard]
-		from, to, spreads := l.bestMove(shard, s)
+		from, to, pressing := l.bestMove(shard, s)
 		if from == nil {
 			continue
 		}
 		// The cores that a new copy catches up on are spare if its worker is at ease, so relief need not wait its turn.
-		cheap := l.cheap(shard, s) || (spreads || !from.bears(atEase, 0, 0)) && to.bears(atEase, s.Millicores, l.bytes[shard])
+		cheap := l.cheap(shard, s) || (pressing || !from.bears(atEase, 0, 0)) && to.takes(atEase, s, l.bytes[shard])
 		wanted = wanted || !cheap
 		if cheap || !moving && (from.leaving || l.uneven >= patience) {
 			l.add(shard, to, s)
 			l.retiring[shard] = from.node
-			from.carry(-1, s, l.bytes[shard])
+			from.shed(s, l.bytes[shard])
 			moving = moving || !cheap
 		}
 	}
@@ -97,8 +115,8 @@ func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 	}
 }
 
-// bestMove returns the workers between which one copy of a shard is worth moving, or nil. spreads says that it is for the sake of the zones.
-func (l *Lane) bestMove(shard int, s *Shard) (from, to *member, spreads bool) {
+// bestMove returns the workers between which one copy of a shard is worth moving, or nil. pressing says that it is for the sake of the zones, or of a late worker.
+func (l *Lane) bestMove(shard int, s *Shard) (from, to *member, pressing bool) {
 	if len(l.Workers[shard]) != l.wanted[shard] {
 		return nil, nil, false
 	}
@@ -114,17 +132,20 @@ func (l *Lane) bestMove(shard int, s *Shard) (from, to *member, spreads bool) {
 		}
 		staying := l.zonesBesides(shard, node)
 		switch nearer := staying.With(next.zone) - staying.With(m.zone); {
+		case nearer <= 0 && l.late(m) && !l.late(next) && next.takes(l.easeFor(node), s, bytes):
+			return m, next, true
+		case nearer >= 0 && l.late(next) && m.bears(atEase, 0, 0):
 		case nearer < 0 && next.carriesAsWell(m, s, bytes):
 			// The worker that stood in gives its copies back.
-			if !spreads || m.copies <= from.copies {
-				from, to, spreads = m, next, true
+			if !pressing || m.copies <= from.copies {
+				from, to, pressing = m, next, true
 			}
-		case spreads || nearer > 0 && !m.relievedOf(bytes):
+		case pressing || nearer > 0 && !m.relievedOf(bytes):
 		case worthMoving(s, bytes, m, next) && (from == nil || m.busy > from.busy):
 			from, to = m, next
 		}
 	}
-	return from, to, spreads
+	return from, to, pressing
 }
 
 // carriesAsWell reports whether a worker has the memory for another's copy, and the cores, or at least as many as that one.

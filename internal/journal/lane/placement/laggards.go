@@ -81,6 +81,7 @@ func (l *Lane) NoteDelay(node model.NodeID, delay time.Duration) {
 func (l *Lane) Judge(epoch model.Epoch, reached func(shard int, node model.NodeID) model.Epoch) (slow []model.NodeID) {
 	l.now++
 	l.notePaces(epoch, reached)
+	l.noteLateness()
 	shun := func(node model.NodeID) {
 		if !l.excused(node) && l.shun(node) {
 			slow = append(slow, node)

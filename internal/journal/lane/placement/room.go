@@ -13,6 +13,10 @@ import (
 // LanesFor returns how many lanes it takes to give that many workers a copy each.
 func LanesFor(workers int) int { return max(1, (workers+MostWorkers-1)/MostWorkers) }
 
+// MostLanes returns how many lanes that many journal machines and workers can put to use. A lane's leader is held back
+// by its link, and its followers' links are used too, so more than one for three machines only add packets.
+func MostLanes(machines, workers int) int { return max(LanesFor(workers), machines/3) }
+
 // Usable are workers that can be given copies.
 type Usable []*Enlisted
 
@@ -140,4 +144,11 @@ func (l *Lane) Bytes() (bytes int64) {
 		bytes += shard
 	}
 	return bytes
+}
+
+// Seated returns how many workers run a copy.
+func (l *Lane) Seated() int {
+	seated := slices.Concat(l.Workers[:]...)
+	slices.Sort(seated)
+	return len(slices.Compact(seated))
 }

@@ -86,10 +86,13 @@ type member struct {
 	// load is the weight of its copies, of which they really use busy. The worker has so many millicores for the lane.
 	load, busy, millicores int
 	copies                 int
+	// catchingUp is the part of busy that is for copies which are behind.
+	catchingUp int
 	// delayed is what its last hello showed, and delayedFor counts the ticks of that.
 	delayed    bool
 	delayedFor int
 	pace
+	lateness
 	memory
 }
 
@@ -173,19 +176,27 @@ func (l *Lane) remove(shard int, node model.NodeID) {
 
 func (l *Lane) add(shard int, to *member, s *Shard) {
 	l.Workers[shard] = append(slices.Clip(l.Workers[shard]), to.node)
-	to.carry(1, s, l.bytes[shard])
+	to.carry(s, l.bytes[shard], false)
 }
 
-// carry counts one copy more, or one less.
-func (m *member) carry(copies int, s *Shard, bytes int64) {
-	m.copies, m.load, m.busy, m.used = m.copies+copies, m.load+copies*s.weight(), m.busy+copies*s.Millicores, m.used+int64(copies)*bytes
+// carry counts one copy more.
+func (m *member) carry(s *Shard, bytes int64, caughtUp bool) {
+	m.copies, m.load, m.busy, m.used = m.copies+1, m.load+s.weight(), m.busy+s.Millicores, m.used+bytes
+	if !caughtUp {
+		m.catchingUp += s.Millicores
+	}
+}
+
+// shed counts one less. If that one was behind, it counts in catchingUp until the next tick.
+func (m *member) shed(s *Shard, bytes int64) {
+	m.copies, m.load, m.busy, m.used = m.copies-1, m.load-s.weight(), m.busy-s.Millicores, m.used-bytes
 }
 
 // Tick drops workers that have been silent for limit ticks, fills gaps, and moves load.
 func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
 		m.silent++
-		m.copies, m.load, m.busy, m.used = 0, 0, 0, 0
+		m.copies, m.load, m.busy, m.catchingUp, m.used = 0, 0, 0, 0, 0
 		if m.silent <= limit {
 			return false
 		}
@@ -199,8 +210,8 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		l.wanted[shard] = l.copiesWanted(shard, &shards[shard])
 		l.finishMove(shard, &shards[shard])
 		for _, node := range l.Workers[shard] {
-			if node != l.retiring[shard] {
-				l.member(node).carry(1, &shards[shard], l.bytes[shard])
+			if s := &shards[shard]; node != l.retiring[shard] {
+				l.member(node).carry(s, l.bytes[shard], s.CaughtUp(node))
 			}
 		}
 	}
@@ -234,7 +245,7 @@ func (l *Lane) finishMove(shard int, s *Shard) {
 	if l.retiring[shard] == 0 {
 		l.retiring[shard] = l.surplus(shard)
 	}
-	if !l.replaced(shard, s) {
+	if !l.replaced(shard, s) && !l.overtaken(shard, s) {
 		return
 	}
 	if l.retiring[shard] == workers[0] && s.Uploading && l.bytes[shard] > smallBytes && l.waited[shard] < uploadPatience &&
@@ -263,6 +274,13 @@ func (l *Lane) surplus(shard int) model.NodeID {
 		}
 	}
 	return last
+}
+
+// overtaken reports whether the copy that retires is behind, and the newest has passed it. The rest may be behind too, for want
+// of the very cores that this move frees.
+func (l *Lane) overtaken(shard int, s *Shard) bool {
+	old, laps := l.lapOf(shard, l.retiring[shard]), l.laps[shard] // in the order in which the copies began
+	return old != nil && len(laps) == len(l.Workers[shard]) && laps[len(laps)-1].at > old.at && !s.CaughtUp(old.node)
 }
 
 // replaced reports whether the copies that stay can do without the one that retires. Two that have caught up wait for no laggard.

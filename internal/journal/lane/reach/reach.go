@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/replica"
@@ -17,8 +16,8 @@ import (
 const (
 	// reachLife is how long a node's word holds. It is renewed each second.
 	reachLife = 3 * time.Second
-	// One node alone must say so for lonePatience, as a single link may only have stalled. Nothing stands in for an agent meanwhile.
-	lonePatience, agentPatience = time.Second, 400 * time.Millisecond
+	// One worker alone must say so for lonePatience, as a single link may only have stalled.
+	lonePatience = time.Second
 	// A worker whose link is too slow for its feeds complains of whoever leads. A leader that hears it has judgedWithin to find that out.
 	judgedWithin = 4 * time.Second
 	// withoutMarkers outweighs any number of workers.
@@ -86,13 +85,11 @@ func (l *Links) setReach(node model.NodeID, replicas []uint32) {
 	}
 }
 
-// Advise is called at each of a leader's ticks. An agent's word counts only until followers stand in for agents.
+// Advise is called at each of a leader's ticks. An agent's word is no part of it, as a follower stands in for an agent.
 func (l *Links) Advise(advice Advice) {
 	self, stranded, patience := l.env.Self().Node, map[model.NodeID]int{}, lonePatience
-	served, ofAgent := rules.InForce(l.log.Topology).ForwardsForAgents(), false
 	for node := range l.reach {
-		agent := node.Role() == model.Agent
-		if agent && served || slices.Contains(advice.Spared, node) {
+		if node.Role() == model.Agent || slices.Contains(advice.Spared, node) {
 			continue
 		}
 		for _, id := range logbook.NodeIDs(l.log.Replicas()) {
@@ -103,9 +100,8 @@ func (l *Links) Advise(advice Advice) {
 		if l.reach.fails(node, self) && slices.Contains(advice.Judged, node) {
 			patience = judgedWithin
 		}
-		ofAgent = ofAgent || agent && l.reach.fails(node, self)
 	}
-	if ofAgent {
+	if l.leaveToPrevious(stranded) {
 		patience = agentPatience
 	}
 	for _, node := range logbook.NodeIDs(l.log.Replicas()) {
@@ -120,10 +116,20 @@ func (l *Links) Advise(advice Advice) {
 func (l *Links) Fails(worker, replica model.NodeID) bool { return l.reach.fails(worker, replica) }
 
 // FeedersOf returns the followers that can feed a worker's copies: the fast ones, if there are any.
-func (l *Links) FeedersOf(worker model.NodeID) []model.NodeID {
-	feeders := slices.DeleteFunc(l.log.HealthyFollowers(), func(node model.NodeID) bool { return l.reach.fails(worker, node) })
-	if fast := slices.DeleteFunc(slices.Clone(feeders), l.log.Raft.Slow); len(fast) > 0 {
+func (l *Links) FeedersOf(worker model.NodeID) []model.NodeID { return l.fastest(l.reachedBy(worker)) }
+
+// WaysOf returns the followers that can stand in for this leader with an agent, likewise.
+func (l *Links) WaysOf(agent model.NodeID) []model.NodeID {
+	return l.fastest(slices.DeleteFunc(l.reachedBy(agent), func(node model.NodeID) bool { return !l.Forwards(node) }))
+}
+
+func (l *Links) reachedBy(node model.NodeID) []model.NodeID {
+	return slices.DeleteFunc(l.log.HealthyFollowers(), func(follower model.NodeID) bool { return l.reach.fails(node, follower) })
+}
+
+func (l *Links) fastest(followers []model.NodeID) []model.NodeID {
+	if fast := slices.DeleteFunc(slices.Clone(followers), l.log.Raft.Slow); len(fast) > 0 {
 		return fast
 	}
-	return feeders
+	return followers
 }

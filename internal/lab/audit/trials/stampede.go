@@ -20,10 +20,12 @@ import (
 )
 
 const (
-	// The hog's starts are few, so that they pass the gateways' rates, and wide, so that no cluster on one machine keeps up.
+	// The hog's starts are few, so that they pass the gateways' rates, and wide, so that a few cores cannot keep up.
 	stampedeStartsPerS, stampedeParts = 300, 256
 	// Its messages exceed the rates of three gateways.
 	stampedeMessagesPerS, stampedeJobs = 1_000_000, 16
+	// stampedeOpen requests hold about a second of those.
+	stampedeOpen = 1048
 	// repeatLate is when it repeats what has succeeded. The leader has forgotten that by then.
 	repeatLate  = 2500 * time.Millisecond
 	modestEvery = 200 * time.Millisecond
@@ -44,6 +46,8 @@ def main(args):
 type Stampede struct {
 	Messages bool
 	For      time.Duration
+	// Rising has the flood grow for as long as the cluster keeps up.
+	Rising bool
 	// Fault, if set, is injected a third of the way through.
 	Fault string
 }
@@ -92,7 +96,7 @@ func (s *stampede) run(ctx context.Context, operator *client.Client, binary stri
 		if err != nil {
 			return err
 		}
-		s.order.PerS, s.order.Jobs = stampedeMessagesPerS, append(s.order.Jobs, job.Id)
+		s.order.PerS, s.order.MostOpen, s.order.Jobs = stampedeMessagesPerS, stampedeOpen, append(s.order.Jobs, job.Id)
 	}
 	doomed, err := greedy.Submit(ctx, &reprisev1.SubmitRequest{Source: counter})
 	if err != nil {
@@ -100,7 +104,7 @@ func (s *stampede) run(ctx context.Context, operator *client.Client, binary stri
 	}
 
 	var faultErr error
-	s.order.Until = time.Now().Add(s.For)
+	s.order.Until, s.order.Rising = time.Now().Add(s.For), s.Rising
 	disturbance(s.recorder, &trace.Fault{Name: s.String()}, func() {
 		var beside sync.WaitGroup
 		defer beside.Wait()

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -40,6 +41,10 @@ func (c *checker) account(ctx context.Context, j *job) {
 			c.violation(Delivery, "reading the rejections of job %d: %v", j.ID, err)
 		}
 	}
+	if !sameInputs(accounted, j.Offered) && j.terminated() { // Only its whole log shows whether a step was cut short.
+		c.audit(ctx, j, math.MaxInt64)
+		accounted.Add(j.undone.Totals())
+	}
 	switch {
 	case !sameInputs(accounted, j.Offered):
 		c.violation(Delivery, "job %d (%v) was offered %d inputs and %d timeouts, but handled %d and %d, and rejected %d; the payloads' sums differ by %#x",
@@ -63,16 +68,30 @@ func (c *checker) readTally(ctx context.Context, j *job) (err error) {
 		j.tally, err = traffic.ParseTally(j.Result)
 		return err
 	case reprisev1.JobState_JOB_STATE_TERMINATED:
-		req := &reprisev1.LogsRequest{Job: j.ID, FromEpoch: j.closingAt, Kinds: []string{"telemetry"}}
-		return c.read(ctx, req, func(_ *reprisev1.Block, record *reprisev1.Record) error {
-			if t := record.GetTelemetry(); t.GetName() == traffic.TallyTelemetry {
-				return j.tally.AddRecord(t.Ints)
-			}
-			return nil
-		})
+		return c.readShares(ctx, j)
 	default:
 		return fmt.Errorf("it was left in the state %v", j.State)
 	}
+}
+
+// readShares adds up the tallies that a terminated job's processes have logged. One that is cut short as it finishes logs the same tally twice.
+func (c *checker) readShares(ctx context.Context, j *job) error {
+	j.shares = map[uint32]traffic.Tally{}
+	seen := map[uint64]traffic.Tally{}
+	req := &reprisev1.LogsRequest{Job: j.ID, FromEpoch: j.closingAt, Kinds: []string{"telemetry"}}
+	return c.read(ctx, req, func(block *reprisev1.Block, record *reprisev1.Record) error {
+		t := record.GetTelemetry()
+		if t.GetName() != traffic.TallyTelemetry {
+			return nil
+		}
+		tally, err := traffic.ReadTally(t.Ints)
+		if share := j.shares[block.Part]; err == nil && tally != seen[t.Process] {
+			share.Add(tally)
+			j.tally.Add(tally)
+			j.shares[block.Part], seen[t.Process] = share, tally
+		}
+		return err
+	})
 }
 
 // addRejections adds the job's rejected inputs to totals. None is valid before

@@ -62,6 +62,9 @@ type auditor struct {
 	open map[int64]*route
 	// owed holds each process's last message, until its telemetry has been seen.
 	owed map[uint64]oracle.Step
+	// parts are followed only in a terminated job.
+	parts  map[uint32]part
+	budget int64
 }
 
 type route struct {
@@ -73,11 +76,11 @@ var errBudgetSpent = errors.New("the budget is spent")
 
 // audit checks a job's answers, and the order of its deliveries and telemetry.
 // Of a job that is over the budget, only the beginning of the log is checked.
-func (c *checker) audit(ctx context.Context, j *job) {
+func (c *checker) audit(ctx context.Context, j *job, budget int64) {
 	class := c.Plan.Classes[j.Class]
 	a := &auditor{
 		checker: c, job: j, class: class, logged: oracle.NewJob(class), implied: oracle.NewJob(class),
-		open: map[int64]*route{}, owed: map[uint64]oracle.Step{},
+		open: map[int64]*route{}, owed: map[uint64]oracle.Step{}, parts: map[uint32]part{}, budget: budget,
 	}
 	req := &reprisev1.LogsRequest{Job: j.ID, Kinds: []string{"delivery", "telemetry", "rejection"}}
 	err := c.read(ctx, req, a.visit)
@@ -87,7 +90,7 @@ func (c *checker) audit(ctx context.Context, j *job) {
 	case err != nil:
 		c.violation(Order, "job %d: %v", j.ID, err)
 	default:
-		a.conclude()
+		a.conclude(ctx)
 		c.note(func(v *Verdict) { v.AuditedJobs++ })
 	}
 }
@@ -97,7 +100,7 @@ func (a *auditor) visit(block *reprisev1.Block, record *reprisev1.Record) (err e
 	case *reprisev1.Record_Delivery:
 		err = a.delivery(block, r.Delivery)
 	case *reprisev1.Record_Telemetry:
-		err = a.telemetry(r.Telemetry)
+		err = a.telemetry(block, r.Telemetry)
 	case *reprisev1.Record_Rejection:
 		a.rejection(block, r.Rejection)
 	}
@@ -123,12 +126,17 @@ func (a *auditor) delivery(block *reprisev1.Block, d *reprisev1.Delivery) error 
 		a.violation(Containment, "job %d was terminated in epoch %d, but had a delivery in epoch %d: %v", a.job.ID, at, block.Epoch, d)
 	}
 	process := a.Plan.Layouts[a.job.Class].Process(int(block.Part), int(uint32(d.Process)))
-	if process < 0 || d.Kind >= reprisev1.MessageKind_MESSAGE_KIND_TIMEOUT {
+	switch {
+	case process < 0 || d.Kind > reprisev1.MessageKind_MESSAGE_KIND_TIMEOUT:
+		a.begin(block.Part, d.Process)
 		return nil
-	}
-	if int64(a.logged.Count()) >= a.budget(a.class) {
+	case d.Kind == reprisev1.MessageKind_MESSAGE_KIND_TIMEOUT:
+		a.begin(block.Part, d.Process, traffic.Tally{Timeouts: 1})
+		return nil
+	case int64(a.logged.Count()) >= a.budget:
 		return errBudgetSpent
 	}
+	before := a.inputs
 	step, err := a.expected(d)
 	if err != nil {
 		return err
@@ -139,7 +147,10 @@ func (a *auditor) delivery(block *reprisev1.Block, d *reprisev1.Delivery) error 
 	if _, owes := a.owed[d.Process]; owes {
 		return fmt.Errorf("the telemetry of process %d has a gap before message %d", process, d.Tag)
 	}
-	if a.logged.Handle(step); a.class.Telemetry > 0 {
+	a.begin(block.Part, d.Process,
+		traffic.Tally{Inputs: int64(a.inputs.Inputs - before.Inputs)}, traffic.Tally{Proof: int64(a.inputs.Proof - before.Proof)},
+		traffic.Tally{Count: 1}, traffic.Tally{Chain: int64(a.logged.Handle(step))})
+	if a.class.Telemetry > 0 {
 		a.owed[d.Process] = step
 	}
 	return nil
@@ -176,12 +187,13 @@ func (a *auditor) expected(d *reprisev1.Delivery) (oracle.Step, error) {
 	return step, nil
 }
 
-func (a *auditor) telemetry(t *reprisev1.Telemetry) error {
+func (a *auditor) telemetry(block *reprisev1.Block, t *reprisev1.Telemetry) error {
 	if t.Name != traffic.StepTelemetry {
 		return nil
 	}
 	step, owes := a.owed[t.Process]
 	delete(a.owed, t.Process)
+	a.begin(block.Part, t.Process) // The handler has made all its updates.
 	if !owes || len(t.Ints) != a.class.Telemetry {
 		return fmt.Errorf("no delivery explains the telemetry %v", t)
 	}
@@ -193,8 +205,9 @@ func (a *auditor) telemetry(t *reprisev1.Telemetry) error {
 	return nil
 }
 
-func (a *auditor) conclude() {
-	j, reported := a.job, a.job.tally
+func (a *auditor) conclude(ctx context.Context) {
+	a.allowForCuts(ctx)
+	j, reported := a.job, a.job.whole()
 	if a.inputs.Inputs != uint64(reported.Inputs) || a.inputs.Proof != uint64(reported.Proof) {
 		a.violation(Delivery, "job %d handled %d inputs, but its log shows %d, or other ones", j.ID, reported.Inputs, a.inputs.Inputs)
 	}

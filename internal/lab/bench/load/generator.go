@@ -247,13 +247,17 @@ func (g *Generator) collect(ctx context.Context) (*Outcome, error) {
 	o.Scored, o.ReadRecords = g.plan.Duration()-g.plan.WarmUp(), g.readRecords.Load()
 	byID := map[uint64]*Job{}
 	g.roster.mu.Lock()
-	o.Waits, o.Rates = g.roster.submitWaits, g.roster.rates
+	o.Rates = g.roster.rates
+	o.Waits = g.roster.countStarts(&o.Rates)
 	o.Rates.Ends = slices.Clone(o.Rates.Ends) // The roster still follows the jobs.
-	for _, job := range g.roster.jobs {
+	g.roster.mu.Unlock()
+	for n := range int(g.roster.submitted.Load()) {
+		job := g.roster.numbered(n)
+		job.mu.Lock()
 		byID[job.ID] = new(job.Job)
+		job.mu.Unlock()
 		o.Jobs = append(o.Jobs, byID[job.ID])
 	}
-	g.roster.mu.Unlock()
 
 	accounts, err := g.accounts(ctx)
 	for i := range accounts {

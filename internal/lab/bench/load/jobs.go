@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -30,16 +29,20 @@ type slot struct {
 	// drafted counts its jobs, and churn has the time from which the latest is to be replaced.
 	drafted int
 	churn   chan time.Duration
+	// starts has every job that fell due. A lock for each would stall the generator in an overload, so they are counted afterwards.
+	starts []*start
 }
 
-// tracked is a job that the generator follows. The roster's lock guards its state.
+// tracked is a job that the generator follows.
 type tracked struct {
+	// mu guards the job's state, and is taken before the roster's.
+	mu sync.Mutex
 	Job
-	// ordinal is its place among its slot's jobs, and life lasts until the next is due.
+	// ordinal is its place among its slot's jobs.
 	ordinal int
-	life    context.Context
-	expire  context.CancelFunc
-	// settled is closed once the job has its id, or never will, and terminated once a fault is ending it.
+	// half says that it has been accepted, or that its time is up.
+	half atomic.Bool
+	// settled is closed once the job's submission has returned, and terminated once a fault is ending it.
 	settled, terminated chan struct{}
 }
 
@@ -49,23 +52,25 @@ type roster struct {
 	owners ranks
 	slots  [][]*slot
 	// These bound the open calls. Many more would starve the agents in this process.
-	starting, finishing *semaphore.Weighted
+	starting, finishing chan struct{}
 
-	mu sync.Mutex
-	// jobs is indexed by the number in the request id, which a change can name before Submit returns.
-	jobs        []*tracked
-	submitWaits []Waits
-	rates       Rates
-	succeeded   []uint64
-	ended       int
-	epoch       uint64
+	// jobs has each *tracked by the number in its request id, which a change can name before Submit returns.
+	jobs      sync.Map
+	submitted atomic.Int64
+
+	// No start takes mu. In a surge, the watch of the jobs would wait behind thousands of them for seconds.
+	mu        sync.Mutex
+	rates     Rates
+	succeeded []uint64
+	ended     int
+	epoch     uint64
 
 	largestPartMiB uint32
 }
 
 func newRoster(s *shared) *roster {
-	r := &roster{shared: s, owners: newRanks(s.plan.Researchers, s.plan.Skew), submitWaits: make([]Waits, len(s.plan.Classes))}
-	r.starting, r.finishing = semaphore.NewWeighted(parallelReplacements), semaphore.NewWeighted(parallelReplacements)
+	r := &roster{shared: s, owners: newRanks(s.plan.Researchers, s.plan.Skew)}
+	r.starting, r.finishing = make(chan struct{}, parallelReplacements), make(chan struct{}, parallelReplacements)
 	for class, c := range s.plan.Classes {
 		slots := make([]*slot, c.Jobs)
 		for i := range slots {
@@ -96,13 +101,12 @@ func (r *roster) as(job *tracked) *client.Client {
 }
 
 // draft draws a slot's next job. A replacement for a terminated job has the same owner.
-func (r *roster) draft(ctx context.Context, s *slot, replaces *tracked) *tracked {
+func (r *roster) draft(s *slot, replaces *tracked) *tracked {
 	s.drafted++
 	job := &tracked{
 		Job: Job{Class: s.class, Slot: s.number, Owner: r.owners.draw(s.random)}, ordinal: s.drafted,
 		settled: make(chan struct{}), terminated: make(chan struct{}),
 	}
-	job.life, job.expire = context.WithCancel(ctx)
 	if replaces != nil {
 		job.Owner = replaces.Owner
 	}
@@ -114,7 +118,9 @@ func (r *roster) fill(ctx context.Context, s *slot) (err error) {
 	if s.request, err = r.plan.Submission(s.class, s.number); err != nil {
 		return err
 	}
-	return r.submit(ctx, s, r.draft(ctx, s, nil), nil)
+	job := r.draft(s, nil)
+	job.half.Store(true)
+	return r.submit(ctx, s, job, nil)
 }
 
 func (r *roster) submit(ctx context.Context, s *slot, job, replaces *tracked) error {
@@ -128,40 +134,44 @@ func (r *roster) submit(ctx context.Context, s *slot, job, replaces *tracked) er
 	if sender := senderOf(job.Owner); sender != job.Owner && r.plan.Classes[s.class].ClientPerS > 0 {
 		req.Spec.SharedWith = []string{researcherName(sender)}
 	}
-	r.mu.Lock()
-	req.RequestId = fmt.Sprintf("%s-%d", r.plan.Run, len(r.jobs))
-	r.jobs = append(r.jobs, job)
-	r.mu.Unlock()
+	number := int(r.submitted.Add(1) - 1)
+	req.RequestId = fmt.Sprintf("%s-%d", r.plan.Run, number)
+	r.jobs.Store(number, job)
 
 	accepted, err := Submit(ctx, r.as(job), req, RoomPatience)
 	if err != nil {
 		return fmt.Errorf("submitting %s: %w", req.Spec.Name, err)
 	}
-	r.mu.Lock()
 	job.ID = accepted.Id
-	r.update(job, accepted)
-	r.mu.Unlock()
 	if replaces != nil && !r.outside(replaces.ID) || r.meetsOutage(s) {
 		r.reach(job.ID)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if current := s.current.Load(); current == nil || current.ordinal < job.ordinal {
-		s.current.Store(job)
+	r.update(job, accepted)
+	for {
+		if current := s.current.Load(); current != nil && current.ordinal > job.ordinal || s.current.CompareAndSwap(current, job) {
+			return nil
+		}
 	}
-	return nil
+}
+
+// numbered returns a job that has been submitted, or nil.
+func (r *roster) numbered(n int) *tracked {
+	found, _ := r.jobs.Load(n)
+	job, _ := found.(*tracked)
+	return job
 }
 
 // watch follows the jobs' changes after an epoch, until the context ends.
 func (r *roster) watch(ctx context.Context, after uint64) error {
 	return r.operator.WatchJobs(ctx, after, func(changes *reprisev1.WatchJobsResponse) error {
 		r.mu.Lock()
-		defer r.mu.Unlock()
 		r.epoch = max(r.epoch, changes.Epoch)
+		r.mu.Unlock()
 		for _, state := range changes.Jobs {
 			digits, ours := strings.CutPrefix(state.RequestId, r.plan.Run+"-")
-			if n, err := strconv.Atoi(digits); ours && err == nil && 0 <= n && n < len(r.jobs) {
-				r.update(r.jobs[n], state)
+			n, err := strconv.Atoi(digits)
+			if job := r.numbered(n); ours && err == nil && job != nil {
+				r.update(job, state)
 			}
 		}
 		return nil
@@ -174,6 +184,8 @@ func isTerminated(state reprisev1.JobState) bool {
 
 // update takes a state unless a later one is known. States only ever move to higher numbers.
 func (r *roster) update(job *tracked, state *reprisev1.Job) {
+	job.mu.Lock()
+	defer job.mu.Unlock()
 	if client.Final(job.State) || state.State <= job.State {
 		return
 	}
@@ -182,10 +194,13 @@ func (r *roster) update(job *tracked, state *reprisev1.Job) {
 	}
 	job.State, job.Error, job.Result = state.State, state.Error, state.Result
 	job.StartEpoch, job.EndEpoch = state.StartEpoch, state.EndEpoch
-	if client.Final(job.State) {
-		if r.ended++; r.clock.running() {
-			r.rates.Ends.Add(r.clock.now(), 1)
-		}
+	if !client.Final(job.State) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ended++; r.clock.running() {
+		r.rates.Ends.Add(r.clock.now(), 1)
 	}
 	switch job.State {
 	case reprisev1.JobState_JOB_STATE_SUCCEEDED:
@@ -199,7 +214,7 @@ func (r *roster) update(job *tracked, state *reprisev1.Job) {
 func (r *roster) endedAllBut(others int) (uint64, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return uint64(r.ended), len(r.jobs)-r.ended <= others
+	return uint64(r.ended), int(r.submitted.Load())-r.ended <= others
 }
 
 // meetsOutage reports whether one of a slot's providers is in an outage now.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/client"
@@ -29,21 +30,25 @@ func (r *roster) note(change func(*Rates)) {
 	change(&r.rates)
 }
 
-// noteStart follows a job's acceptance, or its being dropped.
-func (r *roster) noteStart(job *tracked, due time.Duration) {
-	now := r.clock.now()
-	r.note(func(rates *Rates) {
-		wait := now - due
-		if job.ID == 0 {
-			wait = waits.Infinite
-			rates.Dropped.Add(due, 1)
-		} else {
-			rates.Starts.Add(now, 1)
+// start is a job that fell due, and its wait to be accepted. That of one which was dropped is endless.
+type start struct{ due, wait time.Duration }
+
+// countStarts adds them to the rates once the slots have stopped, and returns each class's waits.
+func (r *roster) countStarts(rates *Rates) []Waits {
+	classes := make([]Waits, len(r.slots))
+	for _, s := range slices.Concat(r.slots...) {
+		for _, each := range s.starts {
+			if rates.DueStarts.Add(each.due, 1); each.wait == waits.Infinite {
+				rates.Dropped.Add(each.due, 1)
+			} else {
+				rates.Starts.Add(each.due+each.wait, 1)
+			}
+			if each.due >= r.plan.WarmUp() {
+				classes[s.class].Submit.Add(each.due, each.wait)
+			}
 		}
-		if due >= r.plan.WarmUp() {
-			r.submitWaits[job.Class].Submit.Add(due, wait)
-		}
-	})
+	}
+	return classes
 }
 
 // sampleClients reads the counts of the workload's clients until the end of the run.

@@ -1,10 +1,10 @@
 package load
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/reprise-grid/reprise/internal/lab/bench/traffic"
 	"github.com/reprise-grid/reprise/internal/lab/bench/waits"
@@ -16,16 +16,22 @@ func TestAStartWhoseLifeEndsBeforeItsTurnWaitsForEver(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := newRoster(&shared{plan: traffic.NewPlan(w, "test")})
-	r.clock.start(time.Now())
-	r.starting = semaphore.NewWeighted(0)
-	s := r.slots[0][0]
-	job := r.draft(t.Context(), s, nil)
-	job.expire()
-	if err := r.start(t.Context(), s, job, nil, w.WarmUp()); err != nil || r.retire(t.Context(), job) != nil {
-		t.Fatal(err)
-	}
-	if dropped, wait := r.rates.Dropped.Total(), r.submitWaits[0].Submit.Longest(); dropped != 1 || wait != waits.Infinite || len(r.jobs) > 0 {
-		t.Errorf("%d dropped, with a wait of %v, and %d jobs to check", dropped, wait, len(r.jobs))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newRoster(&shared{plan: traffic.NewPlan(w, "test")})
+		r.clock.start(time.Now())
+		r.starting = make(chan struct{})
+		s := r.where(func(c *workload.Class) bool { return c.LifetimeS > 0 })[0]
+		w.Classes[s.class].LifetimeS = 1
+		s.current.Store(r.draft(s, nil))
+		ctx, stop := context.WithTimeout(t.Context(), w.Duration()+time.Second)
+		defer stop()
+		if err := r.occupy(ctx, s); err != nil {
+			t.Fatal(err)
+		}
+		var rates Rates
+		wait := r.countStarts(&rates)[s.class].Submit.Longest()
+		if due, dropped := rates.DueStarts.Total(), rates.Dropped.Total(); due < 2 || dropped != due || wait != waits.Infinite || r.submitted.Load() > 0 {
+			t.Errorf("%d of %d dropped, with a wait of %v, and %d jobs to check", dropped, due, wait, r.submitted.Load())
+		}
+	})
 }

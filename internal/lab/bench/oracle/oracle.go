@@ -131,11 +131,13 @@ func NewJob(c *workload.Class) *Job {
 	return j
 }
 
-// Handle applies one message.
-func (j *Job) Handle(s Step) {
+// Handle applies one message, and returns what that adds to Chain.
+func (j *Job) Handle(s Step) uint64 {
 	j.count++
 	j.state[s.Process*j.words+int(s.X%uint64(j.words))] += s.X
-	j.chains[s.Process] = Mix(j.chains[s.Process] ^ s.X)
+	before := j.chains[s.Process]
+	j.chains[s.Process] = Mix(before ^ s.X)
+	return j.chains[s.Process] - before
 }
 
 // HandleRoute applies the messages of a route that stay inside the job.

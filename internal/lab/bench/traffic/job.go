@@ -103,16 +103,28 @@ func ParseTally(result *reprisev1.Payload) (Tally, error) {
 	return t, err
 }
 
-// AddRecord adds the TallyTelemetry of one process.
-func (t *Tally) AddRecord(ints []int64) error {
-	fields := []*int64{&t.Count, &t.Digest, &t.Chain, &t.Inputs, &t.Proof, &t.Timeouts, &t.Told, &t.Crossed}
+// ReadTally reads the TallyTelemetry of one process.
+func ReadTally(ints []int64) (t Tally, _ error) {
+	fields := t.fields()
 	if len(ints) != len(fields) {
-		return fmt.Errorf("a tally has %d words, not %d", len(ints), len(fields))
+		return t, fmt.Errorf("a tally has %d words, not %d", len(ints), len(fields))
 	}
 	for i, field := range fields {
-		*field += ints[i]
+		*field = ints[i]
 	}
-	return nil
+	return t, nil
+}
+
+func (t *Tally) fields() [8]*int64 {
+	return [...]*int64{&t.Count, &t.Digest, &t.Chain, &t.Inputs, &t.Proof, &t.Timeouts, &t.Told, &t.Crossed}
+}
+
+// Add adds another tally.
+func (t *Tally) Add(other Tally) {
+	others := other.fields()
+	for i, field := range t.fields() {
+		*field += *others[i]
+	}
 }
 
 // Totals returns the inputs that the job says it handled.

@@ -50,23 +50,19 @@ func TestAnotherMeshProtocolIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleaseIsToldToUpgradeAndIsNamed(t *testing.T) {
+func TestAnEarlierReleaseIsRefusedAndNamed(t *testing.T) {
 	node := start(t, authority, journal1)
 	config := must(authority.Credentials(pki.Identity{Node: worker1})).MeshClient(journal1)
 	config.NextProtos = []string{"reprise-mesh/1"}
-	told := false
-	for range 64 {
-		conn, err := tls.Dial("tcp", address(node), config)
-		if err != nil {
-			told = told || strings.Contains(err.Error(), "application protocol")
-			continue
-		}
-		if n, err := conn.Read(make([]byte, 1)); n > 0 || err == nil {
-			t.Fatal("the node talks to an earlier release")
-		}
-		conn.Close()
+	conn, err := tls.Dial("tcp", address(node), config)
+	if err != nil {
+		t.Fatal(err)
 	}
-	if named := node.Outdated(); !told || len(named) != 1 || named[0] != worker1 {
-		t.Fatalf("the peer was told: %t; the node names %v", told, named)
+	defer conn.Close()
+	if n, err := conn.Read(make([]byte, 1)); n > 0 || err == nil {
+		t.Fatal("the node talks to an earlier release")
+	}
+	if named := node.Outdated(); len(named) != 1 || named[0] != worker1 {
+		t.Fatalf("the node names %v", named)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/wire"
+	"github.com/reprise-grid/reprise/internal/platform/backoff"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
@@ -24,11 +25,12 @@ const (
 	connectTimeout   = time.Second
 	handshakeTimeout = 10 * time.Second
 	// maxHandshakes bounds the memory that callers can hold before they prove who they are.
-	maxHandshakes          = 1024
-	minBackoff, maxBackoff = 10 * time.Millisecond, 200 * time.Millisecond
+	maxHandshakes = 1024
 	// dialledTogether is how close two connections must be to count as dialled at once.
 	dialledTogether = time.Second
 )
+
+var dialWaits = backoff.Waits[time.Duration]{First: 10 * time.Millisecond, Most: 200 * time.Millisecond}
 
 // peer is the way to one other node, across connections.
 type peer struct {
@@ -157,7 +159,7 @@ func (p *peer) take(l *link, spare []wire.Frame) []wire.Frame {
 
 // dial connects for as long as messages wait and there is no link.
 func (p *peer) dial() {
-	for backoff := minBackoff; p.needsLink(); backoff = min(2*backoff, maxBackoff) {
+	for wait := dialWaits.First; p.needsLink(); wait = dialWaits.After(wait) {
 		if err := p.connect(); err != nil {
 			p.mu.Lock()
 			if p.link == nil {
@@ -167,7 +169,7 @@ func (p *peer) dial() {
 			p.trouble.log(p.node, "cannot reach peer", "peer", p.id.String(), "error", err)
 		}
 		select {
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-time.After(wait/2 + rand.N(wait/2)):
 		case <-p.node.ctx.Done():
 			return
 		}
@@ -245,7 +247,7 @@ func (n *Node) accept() {
 			return
 		} else if err != nil {
 			n.refusals.log(n, "cannot accept mesh connections", "error", err)
-			time.Sleep(maxBackoff)
+			time.Sleep(dialWaits.Most)
 			continue
 		}
 		slots <- struct{}{}
@@ -268,7 +270,7 @@ type warning struct {
 	loggedAt, pause time.Duration
 }
 
-const firstWarningPause, longestWarningPause = 30 * time.Second, 64 * time.Minute
+var warningPauses = backoff.Waits[time.Duration]{First: 30 * time.Second, Most: 64 * time.Minute}
 
 func (w *warning) log(n *Node, text string, args ...any) {
 	if n.ctx.Err() == nil && w.due(time.Since(n.began)) {
@@ -282,10 +284,10 @@ func (w *warning) due(now time.Duration) bool {
 	switch since := now - w.loggedAt; {
 	case since < w.pause:
 		return false
-	case w.pause > 0 && since < w.pause+firstWarningPause:
-		w.pause = min(2*w.pause, longestWarningPause)
+	case w.pause > 0 && since < w.pause+warningPauses.First:
+		w.pause = warningPauses.After(w.pause)
 	default:
-		w.pause = firstWarningPause
+		w.pause = warningPauses.First
 	}
 	w.loggedAt = now
 	return true
@@ -295,5 +297,5 @@ func (w *warning) due(now time.Duration) bool {
 func (w *warning) end() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.pause = min(w.pause, firstWarningPause)
+	w.pause = min(w.pause, warningPauses.First)
 }

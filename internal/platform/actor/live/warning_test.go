@@ -9,7 +9,7 @@ func TestADeadPeerIsLoggedEverMoreRarely(t *testing.T) {
 	const day = 24 * time.Hour
 	var w warning
 	lines := 0
-	for now := time.Duration(0); now < day; now += maxBackoff {
+	for now := time.Duration(0); now < day; now += dialWaits.Most {
 		if w.due(now) {
 			lines++
 		}

@@ -34,14 +34,27 @@ _CIRCUIT_NUMBER = re.compile(r"(?<=circuit)[-_\d]+")
 
 homes: list[str] = []
 """The script's folder and its first working folder, which a resume has elsewhere."""
+_PACKAGES = os.getenv("REPRISE_PACKAGES")
+"""The folder of the script's own packages, which differs on each machine and after each reboot."""
+
+
+def movable() -> list[str]:
+    """Returns the folders whose paths follow them."""
+    return [*homes, _PACKAGES] if _PACKAGES else homes
 
 
 def portable(text: str) -> str:
-    """Writes a path within the script's folders from there."""
+    """Writes a path within one of those from there."""
+    if _PACKAGES and text.startswith(_PACKAGES) and _ends_at(text, len(_PACKAGES)):
+        return "\1" + text[len(_PACKAGES) :]
     for home in homes:
-        if text.startswith(home) and text[len(home) : len(home) + 1] in ("", os.sep):
+        if text.startswith(home) and _ends_at(text, len(home)):
             return "\0" + text[len(home) :]
     return text
+
+
+def _ends_at(path: str, length: int) -> bool:
+    return path[length : length + 1] in ("", os.sep)
 
 
 def contents(value: Any) -> Any:

@@ -23,6 +23,14 @@ def refuse(error: Exception) -> None:
     host.tell("remark", name=f"a job of this release would be refused at {host.line()}: {error.args[0]}")
 
 
+def explain(option: str) -> None:
+    """Is for an option that the earlier edition lacks. Its error keeps that edition's words, so the output tells."""
+    from . import host
+
+    why = "this job began under the last release, or before `reprise cluster finalize` ended the upgrade"
+    host.tell("remark", name=f"{option} is refused only because {why}; a job that begins after that can use it")
+
+
 def adding(*names: str) -> Callable[[T], T]:
     """Goes below ``@dataclass``. In the earlier edition, those fields keep their defaults and are never listed."""
 

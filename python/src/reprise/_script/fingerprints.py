@@ -52,8 +52,9 @@ def variables_of(module: str) -> Mapping[str, Any]:
 
 
 def is_own_module(name: str) -> bool:
+    """A notebook's has no file."""
     source = variables_of(name).get("__file__")
-    return isinstance(source, str) and host.is_own(source)
+    return host.is_own(source) if isinstance(source, str) else name == "__main__" and bool(host.SETTING)
 
 
 def is_instance(value: object, module: str, *names: str) -> bool:

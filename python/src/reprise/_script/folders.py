@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from .._fork import PerProcess
-from . import company, contents, host, names
+from . import company, contents, host, names, reads
 from .notifier import Notifier, libc
 from .versions import descriptors, unwatched
 
@@ -248,6 +248,10 @@ class _Folders(PerProcess):
         return first[:HASH_LENGTH] or f"size {it.size} at {it.modified}"
 
     def pieces(self, path: str, start: int, end: int) -> Iterator[bytes]:
+        with reads.unheard(path):
+            yield from self._pieces(path, start, end)
+
+    def _pieces(self, path: str, start: int, end: int) -> Iterator[bytes]:
         """To close a file would drop the script's locks on it, so that waits until the script has closed it."""
         if not (it := version_of(path)) or not it.is_file:
             raise FileNotFoundError(path)

@@ -13,8 +13,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from io import BufferedReader
 from pathlib import Path
-from types import FrameType
-from typing import IO, Any
+from types import FrameType, TracebackType
+from typing import IO, Any, NoReturn
 
 from .._fork import PerProcess
 from .._wire import Json, encode_json
@@ -66,11 +66,17 @@ class _Connections(PerProcess):
 
 _connections = _Connections()
 before_asking: list[Callable[[], None]] = []
+at_place: list[Callable[[str, int], None]] = []
+"""The debugger hears of each request's place."""
+on_difference: list[Callable[[str], NoReturn]] = []
+"""Only under the debugger does a script hear that the record has no answer."""
 
 
 def tell(op: str, file: IO[bytes] | None = None, **fields: Any) -> Json:
     """Makes a request that takes no place in the record. Raises ApiError if it is refused."""
     response = _connections.exchange({"op": op, **fields}, file)
+    if "differs" in response:
+        on_difference[0](response["differs"])
     match response.get("answer"):
         case {"refused": {"code": code, "message": message}}:
             raise (NotFound if code == "not_found" else ApiError)(code, message)
@@ -105,6 +111,8 @@ def ask(op: str, what: object = None, place: tuple[str, int] | None = None, **fi
 def ask_now(op: str, what: object, place: tuple[str, int] | None, **fields: Any) -> Asked:
     """Is for those that ``ask`` calls first."""
     name, position = place or (strand().name, strand().next("request"))
+    for call in at_place:
+        call(name, position)
     text = "" if what is None else encode_json(what, allow_nan=True)
     identity: Json = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}
     response = tell(op, strand=name, position=position, line=line(), **identity, **fields)
@@ -135,6 +143,22 @@ def new_id(size: int) -> str:
 def is_own(path: str) -> bool:
     """Says whether a file of code is the script's, and not a library's."""
     return not path.startswith(_LIBRARIES) and "-packages/" not in path
+
+
+def is_cell(path: str) -> bool:
+    """Says whether code is a notebook's, which is named as in ``explore.ipynb[3]``."""
+    return path.endswith("]") and ".ipynb[" in path.lower()
+
+
+def _main_scope() -> object:
+    return getattr(sys.modules.get("__main__"), "__dict__", None)
+
+
+def from_own_code(entry: TracebackType | None) -> TracebackType | None:
+    """Leaves out of a traceback the frames that have started the script."""
+    while entry and not is_own(entry.tb_frame.f_code.co_filename) and entry.tb_frame.f_globals is not _main_scope():
+        entry = entry.tb_next
+    return entry
 
 
 def line() -> str:

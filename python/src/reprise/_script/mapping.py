@@ -96,7 +96,7 @@ def run(function: Callable[..., Any], calls: _Calls, shares: int, *, anywhere: b
         )
     elif not anywhere and shares > 1:
         whole.reads = host.digest(whole.reads + sandbox.files()).hex()
-    if whole.obstacle and shares > 1:
+    if whole.obstacle and shares > 1 and not host.SETTING["reruns"]:
         host.tell("note", name=f"The map at {host.line()} gets no helpers, as {whole.obstacle}.")
     sizes = [] if whole.obstacle else [len(part) for part in parts]
     if (own := host.tell("map", name=name, hash=whole.reads, body=sizes).get("answer")) is not None:

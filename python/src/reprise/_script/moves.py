@@ -9,7 +9,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from .contents import homes
+from .contents import movable
 from .versions import unwatched
 
 _MAX_PATH = 4096
@@ -36,7 +36,7 @@ def _named_in(folder: str) -> set[str]:
 
 def moved(path: str, existed: int, old_homes: Sequence[str]) -> str:
     """So many characters of the path ``existed``. It stays if only the old folder has those."""
-    pairs = [(old, new) for old, new in zip(old_homes, homes, strict=False) if (path + os.sep).startswith(old + os.sep)]
+    pairs = [each for each in zip(old_homes, movable(), strict=False) if (path + os.sep).startswith(each[0] + os.sep)]
     old, new = max(pairs, key=lambda pair: len(pair[0]), default=("", ""))
     if old == new or (os.path.lexists(path[:existed]) and not os.path.lexists(new + path[len(old) : existed])):
         return path
@@ -52,7 +52,7 @@ def as_recorded(value: Any) -> Any:
         return list(map(as_recorded, value))
     if _earlier and isinstance(value, dict):
         return {as_recorded(key): as_recorded(each) for key, each in value.items()}
-    if _earlier and isinstance(value, str) and any(home in value for home in homes):
+    if _earlier and isinstance(value, str) and any(home in value for home in movable()):
         paths = sorted((path for path in _earlier.copy() if path in value), key=len, reverse=True)
         if paths:
             whole = rf"(?<![\w.-])({'|'.join(map(re.escape, paths))})(?![\w-])"

@@ -77,6 +77,8 @@ class Reach:
         """Has the files of its connections to SQLite."""
         self.words: set[str] = set()
         """The names and texts in the code."""
+        self.codes: list[CodeType] = []
+        """That of the script's own functions."""
         self.hidden = ""
         """Names something that could be seen only in part, if there is any."""
         given = (*enumerate(args, 1), *(keywords or {}).items())
@@ -245,6 +247,7 @@ class Reach:
             self._variable(function, code.co_name, "__dict__", vars(function))
         reading = _read(code)
         self.words |= reading.words
+        self.codes.append(code)
         if unbounded := reading.words & _UNBOUNDED_WORDS:
             self.hidden = self.hidden or f"what {min(unbounded)} gives"
         for chain in reading.chains:

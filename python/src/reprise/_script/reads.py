@@ -7,7 +7,7 @@ import re
 import stat
 import sys
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from types import ModuleType
@@ -22,7 +22,7 @@ from .versions import looking, unwatched
 
 _SINCE: dict[str, int] = host.SETTING.get("reads") or {}
 _LIBRARIES_FOLDER = re.compile(r"\..*|__pycache__|.*\.(egg|dist)-info")
-_PYTHON = (Path(sys.prefix), Path(sys.base_prefix))
+_PYTHON = [Path(each) for each in (sys.prefix, sys.base_prefix, os.getenv("REPRISE_PACKAGES")) if each]
 _SYSTEMS = re.compile(
     r"(/private)?/(proc|sys|dev|etc|usr|s?bin|lib(32|64)?|run(?!/media)|var/(lib|cache|run)|nix|snap|opt/homebrew|System"
     r"|(Users/[^/]+/)?Library(?!/CloudStorage))/|.*\.(pyc?|so(\.\d+)*|dylib)$"
@@ -115,13 +115,24 @@ def _watch(folder: str) -> None:
         _own.watch(folder)
 
 
-def hear() -> None:
-    """Tells what compiled code has read in this process. The files that Reprise itself reads have all changed."""
+def hear(but: str = "") -> None:
+    """Tells what compiled code has read in this process."""
     with unwatched():
         for path in _own.take():
             with suppress(OSError, ValueError, RuntimeError):
-                if _is_wanted and path not in _extended and not path.endswith(".py"):
+                is_data = path not in _extended and not path.endswith(".py")
+                if _is_wanted and is_data and not (but and os.path.realpath(path) == but):
                     _opens(path, os.O_RDONLY)
+
+
+@contextmanager
+def unheard(path: str) -> Iterator[None]:
+    """Goes around Reprise's own reading of a file, which Linux cannot tell from the script's. The path has no link."""
+    hear()
+    try:
+        yield
+    finally:
+        hear(but=path)
 
 
 def _carries(source: str, target: str) -> None:

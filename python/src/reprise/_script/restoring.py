@@ -169,6 +169,9 @@ def _correction(old: Json, new: Json) -> _Action | None:
 def carry_out(plan: Plan, kept: list[bytes]) -> None:
     if not plan:
         return
+    for change, *_ in plan:  # An earlier release recorded only what Python had named.
+        if "found" not in change and (root := names.root_of(path := path_of(change))):
+            root.note(names.CHANGES, path)
     with folders.looked_at():
         try:
             for change, *_ in reversed(plan):

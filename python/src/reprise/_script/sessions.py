@@ -1,5 +1,6 @@
 """A script's sessions, which are processes of its own job."""
 
+import math
 import os
 import threading
 from dataclasses import replace
@@ -14,7 +15,7 @@ from ..errors import JobEnded, RepriseError
 from ..outcomes import _Answers
 from ..session import Batch, Session, tags_in
 from ..views import State, Status
-from . import host
+from . import edition, host
 from .jobs import ScriptJob, amend_own_job, timeout_of
 
 # Nothing else of a command reaches the device.
@@ -59,6 +60,8 @@ class ScriptBatch(Batch):
         outcomes = self._outcomes_after[asked.answer["replies"]]
         then = _Answers(self.total if self._labels or outcomes else None)
         then.outcomes = dict(islice(self._answers.outcomes.copy().items(), outcomes))
+        then.times = {index: self._answers.times[index] for index in then.outcomes if index in self._answers.times}
+        then.about = then.times.get(0, {}).get("about")
         then.share_rows(self._answers, asked.answer["replies"])
         return then, asked.answer.get("ended")
 
@@ -103,6 +106,19 @@ class ScriptSession(Session):
     def _mark_used(self) -> Self:
         return self
 
+    @property
+    def _keeps_time(self) -> bool:
+        return not edition.IS_EARLIER
+
+    def _presences(self) -> list[tuple[float, float]]:
+        """It frees the device while the script is interrupted."""
+        if not self._tag:
+            return super()._presences()
+        what = {"hold": True, "present": True}
+        asked = host.ask("hold", what, session=self._tag, many=[what])
+        answer = ScriptBatch(self, asked.tag)._take(asked.replies, 0)._await(Deadline(None)).hold or {}
+        return [(since, until or math.inf) for since, until in answer["present"]]
+
     def _check_own(self) -> None:
         if not self._tag:
             raise RepriseError(f"a script can read session {self.id}, but runs commands only in those that it opens")
@@ -123,6 +139,9 @@ class ScriptSession(Session):
         batch = self._ask("submit", what, [each["label"] for each in commands], many=messages, commands=len(commands))
         self._submitted.append(batch._tag)
         return batch
+
+    def _await_log(self) -> None:
+        """Its host reads the log."""
 
     def _batch(self, tag: int) -> Batch:
         return ScriptBatch(self, tag)

@@ -1,6 +1,6 @@
 """Lets a script import the package without httpx and httpcore, since its client makes no connections of its own.
 
-The package imports this first.
+Nor does a device that the reprise command starts. The package imports this first.
 """
 
 import importlib
@@ -18,7 +18,7 @@ class _Absent(ModuleType):
         return type(name, (Exception,), {})
 
 
-if "REPRISE_SCRIPT" in os.environ:
+if "REPRISE_SCRIPT" in os.environ or "REPRISE_STANDALONE" in os.environ:
     _absent = {name: _Absent(name) for name in ("httpcore", "httpx") if name not in sys.modules}
     sys.modules.update(_absent)
     try:

@@ -22,6 +22,7 @@ _HOLDERS = (list, tuple, dict, set, frozenset, deque, SimpleNamespace, Namespace
 _SETTINGS: dict[str, Callable[[Any], object]] = {
     "os": lambda _: os.getcwd(),  # noqa: PTH109
     "sys": lambda _: (sys.getrecursionlimit(), id(sys.stdout), id(sys.stderr)),
+    "io": lambda io: [each.tell() for each in (sys.stdout, sys.stderr) if isinstance(each, io.StringIO)],
     "decimal": lambda decimal: (decimal.getcontext().prec, decimal.getcontext().rounding),
     "logging": lambda logging: (logging.root.level, logging.root.handlers),
     "numpy": lambda numpy: (numpy.get_printoptions(), numpy.geterr()),
@@ -30,7 +31,9 @@ _SETTINGS: dict[str, Callable[[Any], object]] = {
     "matplotlib": lambda matplotlib: [each for each in dict.items(matplotlib.rcParams) if each[0] != "backend"],
     "matplotlib._pylab_helpers": lambda plots: [_drawn(each.canvas.figure) for each in plots.Gcf.figs.values()],
     "reprise._script.client": lambda client: [each._tag for each in client._bookings if not each._closed],
+    "reprise._script.notebook": lambda notebook: notebook.Shell.instance().display_pub.shown,
 }
+_CALLED = {"io": "the captured output", "reprise._script.notebook": "what its cell shows"}
 # These are empty until their modules are loaded.
 _LISTS = ("matplotlib._pylab_helpers", "reprise._script.client")
 
@@ -71,7 +74,7 @@ class Traces:
         yield from (name for name, mark in self._marks.items() if later._marks.get(name) != mark)
         for module, setting in later._settings.items():
             if self._settings.get(module, "[]" if module in _LISTS else setting) != setting:
-                yield f"the state of {module.partition('.')[0]}"
+                yield _CALLED.get(module) or f"the state of {module.partition('.')[0]}"
 
 
 @cache

@@ -11,13 +11,14 @@ import cirq
 import numpy as np
 from numpy.typing import NDArray
 
+from .._batching import MAX_SHOTS
 from .._wire import Json, Seconds, seconds_of
 from ..client import Client, SessionOptions, connect
 from ..errors import DeviceError
 from ..outcomes import Outcome
 from ..packed import PackedShots
 from ..queueing import split_options
-from ..session import MAX_SHOTS, Batch, Command, Session
+from ..session import Batch, Command, Session
 from .sweeps import commands_of
 
 

@@ -78,6 +78,7 @@ class BackendDevice(provider.Device):
         self._isolated_unasked = isolated is None and type(self) is BackendDevice and _is_local_simulator(backend)
         super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated or self._isolated_unasked)
         self.backend, self._run_options = backend, run_options
+        self._ends_with_its_process = type(self).run is BackendDevice.run and _is_local_simulator(backend)
         if together is None and type(self).run is BackendDevice.run and not _is_simulator(backend):
             together = backend.max_circuits
         self.together = int(together or 0)

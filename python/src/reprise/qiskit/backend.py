@@ -190,21 +190,10 @@ class RepriseBackend(BackendV2):
     @contextmanager
     def session(self, *, idle: Seconds = 30, expire: Seconds = 3600, move: bool | None = None) -> Iterator[Self]:
         """Yields a backend whose runs share one reservation; see ``Client.session``. ``move`` defaults to its own."""
-        bound = copy.deepcopy(self)
-        bound._move = move = self._move if move is None else move
-        if not self.held and (booking := self._own_booking()):
-            bound._joined = booking
-            if not move:  # Its runs may outlast the booking.
-                with as_qiskit():
-                    bound._device = booking.hold().device
-                if self._device == "quantum":
-                    bound._choice = {}
+        bound = self._bound(idle, expire, move)
         if self.held or self._choice is not None:
             yield bound
             return
-        bound._idle, bound._expire = idle, expire
-        if not bound._joined:
-            bound.held = bound._new_session(self._device)
         # Errors of the caller's own block pass unchanged.
         try:
             yield bound
@@ -215,6 +204,23 @@ class RepriseBackend(BackendV2):
         if own := bound._session():
             with as_qiskit():
                 own.__exit__(None)
+
+    def _bound(self, idle: Seconds, expire: Seconds, move: bool | None = None) -> Self:
+        """The caller closes its ``_session()``, unless this backend is a session's already."""
+        bound = copy.deepcopy(self)
+        bound._move = move = self._move if move is None else move
+        if not self.held and (booking := self._own_booking()):
+            bound._joined = booking
+            if not move:  # Its runs may outlast the booking.
+                with as_qiskit():
+                    bound._device = booking.hold().device
+                if self._device == "quantum":
+                    bound._choice = {}
+        if not self.held and self._choice is None:
+            bound._idle, bound._expire = idle, expire
+            if not bound._joined:
+                bound.held = bound._new_session(self._device)
+        return bound
 
     @as_qiskit()
     def _new_session(self, device: str) -> Session:
@@ -269,9 +275,11 @@ class RepriseBackend(BackendV2):
         return texts_of(self._session_options.get("tags") or ())
 
     @as_qiskit()
-    def start(self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = ()) -> RepriseJob:
-        """Submits circuits that have been exported already."""
-        rules: Json = {"stream": stream, "counts_only": True}
+    def start(
+        self, commands: Sequence[Command], stream: bool, metadata: Sequence[Json] = (), timed: Json | None = None
+    ) -> RepriseJob:
+        """Submits circuits that have been exported already. session.star says what ``timed`` may hold."""
+        rules: Json = {"stream": stream, "counts_only": True} | ({"timed": timed} if timed else {})
         rules |= placement([each.label["needs"] for each in commands], self._devices)
         avoided = {"avoid": self._avoided} if self._avoided else {}
         rules |= avoided | {"unfit": [*rules["unfit"], *self._avoided]}
@@ -280,6 +288,10 @@ class RepriseBackend(BackendV2):
         named = {} if self._device == "quantum" or held is not self.held else {"device": self._device}
         commands = [_wanting(each, {"memory": stream} | named | avoided) for each in commands]
         if shared := held or (self._own_booking(rules["unfit"]) if self._may_join else None):
+            if timed and timed.keys() - {"about"} and not shared._keeps_time:
+                problem = f"session {shared.id} began under an earlier release, so it cannot limit a job's time"
+                advice = "leave out max_execution_time and max_time, or start anew after `reprise cluster finalize`"
+                raise CannotRun(f"{problem}; {advice}")
             if not shared._takes_sweeps:
                 commands = list(row_by_row(commands))
             if not self._tags.items() <= shared.job._line.status.tags.items():

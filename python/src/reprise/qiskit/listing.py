@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 from qiskit import QuantumCircuit
+from qiskit.circuit import CircuitInstruction, Delay, Measure
 from qiskit.circuit.classical import expr
 from qiskit.circuit.library import UnitaryGate
 from qiskit.exceptions import QiskitError
@@ -12,6 +13,11 @@ from qiskit.exceptions import QiskitError
 from .._wire import Json
 from .natives import Natives
 from .target import GATES
+
+_STANDARD = {
+    name: gate._standard_gate for name, gate in GATES.items() if getattr(gate, "_standard_gate", None) is not None
+}
+_MEASURE = Measure()
 
 
 def circuit_of(listing: Json, name: str | None = None, natives: Natives | None = None) -> QuantumCircuit:
@@ -57,9 +63,19 @@ def shot_reader(listing: Json) -> Callable[[str], str]:
 
 
 def _append(circuit: QuantumCircuit, instructions: Sequence[Json], natives: Natives | None) -> None:
+    # The agent has checked the listing, and Qiskit's own checks take most of the time. Blocks need them.
+    is_outermost, wires = not circuit._control_flow_scopes, circuit.qubits
     for each in instructions:
         qubits, params, body = each.get("qubits", []), each.get("params", []), each.get("body", [])
         match each["name"]:
+            case name if is_outermost and name in _STANDARD:
+                angles = list(map(float, params))
+                circuit._append(CircuitInstruction.from_standard(_STANDARD[name], [wires[n] for n in qubits], angles))
+            case "measure" if is_outermost:
+                circuit._append(CircuitInstruction(_MEASURE, [wires[qubits[0]]], [circuit.clbits[each["bits"][0]]]))
+            case "delay" if is_outermost and each["unit"] == "dt":
+                for qubit in qubits:
+                    circuit._append(CircuitInstruction(Delay(round(params[0])), [wires[qubit]]))
             case "measure":
                 circuit.measure(qubits, each["bits"])
             case "barrier":

@@ -9,7 +9,7 @@
 import math
 import warnings
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import asdict
 from functools import partial
 from typing import Any, NamedTuple
@@ -19,24 +19,25 @@ from qiskit import ClassicalRegister, QuantumCircuit
 from qiskit.primitives import BindingsArray
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import Pauli, PauliList, SparseObservable, SparsePauliOp
+from qiskit.transpiler import Target
 
-from .._script import host
+from .._batching import MAX_SHOTS
+from .._script import edition, host
 from .._wire import Json
-from ..session import MAX_SHOTS, Command
+from ..session import Command
 from .errors import CannotRun
 from .export import in_place
 from .folding import folded, is_entangling, written_out
 from .grouping import commuting
 from .options import EstimatorOptions, Mitigation, switched
+from .suppression import suppressed
 from .sweeps import Points, check_size, numbers_in
 from .template import Slots
-from .twirling import Twirl
+from .twirling import LEAST_TWIRL_SHOTS, Twirl, divided, stated_shots
 
 _MAX_PROJECTORS = 10
 # It is in each command's label, so a random name would make equal runs differ.
 _REGISTER = "reprise_estimate_5f1c9e"
-# As at IBM.
-_USUAL_TWIRLS, _LEAST_TWIRL_SHOTS = 32, 64
 # Fewer are too often alike. They then leave readout lopsided, and their spread does not show it.
 _LEAST_TWIRLS = 16
 
@@ -54,7 +55,8 @@ class _Group(NamedTuple):
 class Planner:
     """Serves one run."""
 
-    def __init__(self, options: EstimatorOptions) -> None:
+    def __init__(self, options: EstimatorOptions, target: Callable[[], Target] = Target) -> None:
+        self._target = target
         self._options = options = EstimatorOptions.of(options)
         self.mitigation = Mitigation.of(options)
         self.mitigates = self.mitigation != Mitigation()
@@ -93,6 +95,9 @@ class Planner:
                 warnings.warn(f"the options of {name} have no effect without {switch}", stacklevel=4)
 
     def plan(self, n: int, pub: EstimatorPub) -> tuple[Json, list[Command]]:
+        if pub.circuit.data and pub.circuit.data[-1].name == "measure" and not edition.IS_EARLIER:
+            problem = "a circuit ends with measurements, so its estimates are of the collapsed state"
+            warnings.warn(f"{problem}; if that is not meant, use remove_final_measurements()", stacklevel=1)
         precision, twirls, shots = self._shots(n, pub.precision)
         if self._gates and not self._flips and not any(map(is_entangling, written_out(pub.circuit.data))):
             twirls, shots = 1, twirls * shots
@@ -100,6 +105,7 @@ class Planner:
         check_size(max(pub.size, twirls * pub.parameter_values.size))
         plan: Json = {"metadata": {"target_precision": precision, "shots": twirls * shots}}
         circuits, reached = self._amplified(pub.circuit)
+        circuits = [suppressed(each, self._options, self._gates, self._target) for each in circuits]
         physical = pub.circuit.layout is not None
         if not self._is_plain:
             plan |= {"twirls": twirls, "mitigation": asdict(self.mitigation), "reached": reached, "physical": physical}
@@ -118,10 +124,7 @@ class Planner:
     def _shots(self, n: int, precision: float | None) -> tuple[float, int, int]:
         """Returns the precision that is aimed at, the number of twirls, and the shots of each."""
         twirling = self._options.twirling
-        twirls, each = (
-            0 if n == "auto" else n for n in (twirling.num_randomizations, twirling.shots_per_randomization)
-        )
-        if precision is None and (shots := self._options.default_shots or twirls * each * self._twirls):
+        if precision is None and (shots := self._stated_shots()):
             precision = 1 / math.sqrt(shots)
         else:
             precision = float(self._options.default_precision if precision is None else precision)
@@ -132,12 +135,12 @@ class Planner:
             raise CannotRun(f"shots is {shots} in pub {n}; give a whole number from 1 to {MAX_SHOTS:,}")
         if not self._twirls:
             return precision, 1, shots
-        least = min(shots if self._as_recorded else shots / _LEAST_TWIRLS, _LEAST_TWIRL_SHOTS)
-        each = each or math.ceil(shots / twirls if twirls else max(least, shots / _USUAL_TWIRLS))
-        twirls = twirls or math.ceil(shots / each)
-        if twirls * each < shots:
-            raise CannotRun(f"pub {n} needs {shots} shots, but twirling allows {twirls} times {each}; leave one 'auto'")
-        return precision, twirls, each
+        least = min(shots if self._as_recorded else shots / _LEAST_TWIRLS, LEAST_TWIRL_SHOTS)
+        return precision, *divided(n, shots, twirling, least)
+
+    def _stated_shots(self) -> int:
+        of_twirls, default = stated_shots(self._options.twirling) * self._twirls, self._options.default_shots or 0
+        return (default or of_twirls) if edition.IS_EARLIER else (of_twirls or default)
 
     def _amplified(self, circuit: QuantumCircuit) -> tuple[list[QuantumCircuit], list[float]]:
         if not self.mitigation.zne_mitigation:
@@ -176,7 +179,7 @@ class Planner:
         learning = self._options.resilience.measure_noise_learning
         twirls, given = learning.num_randomizations, learning.shots_per_randomization
         check_size(twirls)
-        shots = max(math.ceil(self._most_shots / twirls), _LEAST_TWIRL_SHOTS) if given == "auto" else given
+        shots = max(math.ceil(self._most_shots / twirls), LEAST_TWIRL_SHOTS) if given == "auto" else given
         for physical, (empty, qubits) in self.measured.items():
             group = _Group(Pauli("Z" * empty.num_qubits), sorted(qubits), [], [0], [0])
             yield from self._commands(Points(None, empty, BindingsArray(), shots), group, twirls, physical=physical)

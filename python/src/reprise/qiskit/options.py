@@ -8,11 +8,13 @@ from typing import Any, Literal, Self
 
 import numpy as np
 
+from .._script import edition
 from .errors import CannotRun
 from .extrapolation import FACTORS_NEEDED
 
 # One twirl averages nothing, and has no spread from which to tell its error.
 _LEAST_TWIRLS = 2
+STRATEGIES = ("active", "active-accum", "active-circuit", "all")
 
 
 def _option(default: object, accepts: Callable[[Any], object], advice: str) -> Any:
@@ -56,6 +58,8 @@ class _Group:
             value = value.tolist() if isinstance(value, np.ndarray | np.generic) else value
             value = tuple(value) if isinstance(value, list | range) else value
             if not known[name].metadata["accepts"](value):
+                if "is_newer" in known[name].metadata:
+                    edition.explain(name)
                 raise CannotRun(f"{type(self).__name__}.{name} cannot be {value!r}; {known[name].metadata['advice']}")
         super().__setattr__(name, value)
 
@@ -82,7 +86,13 @@ def _lacking(default: object, advice: str) -> Any:
     return _one_of(default, why=f"Reprise does not do that, so {advice}")
 
 
-_USE_PASS = "add the pulses with Qiskit's PadDynamicalDecoupling pass"
+def _newer(option: Any, advice: str) -> Any:
+    """A script that began when the option was refused must be refused again."""
+    if not edition.IS_EARLIER:
+        return option
+    return field(default=option.default, metadata=_lacking(option.default, advice).metadata | {"is_newer": True})
+
+
 _USE_FOLDING = "use zne_mitigation with gate folding"
 _USE_AER = "use Aer, or have an operator tune a simulated device"
 
@@ -143,28 +153,32 @@ class TwirlingOptions(_Group):
     enable_measure: bool | None = _one_of(None, True, False)
     num_randomizations: int | Literal["auto"] = _count("auto", _LEAST_TWIRLS)
     shots_per_randomization: int | Literal["auto"] = _count("auto")
-    strategy: str = _one_of("active", why="only a gate's own qubits are twirled, which is 'active'")
+    strategy: str = _one_of(*STRATEGIES)
 
 
 @dataclass
-class SamplerTwirlingOptions(_Group):
-    enable_gates: bool = _lacking(False, "twirl the circuit with Qiskit's pauli_twirl_2q_gates")
-    enable_measure: bool = _lacking(False, "use the Estimator, which does")
+class SamplerTwirlingOptions(TwirlingOptions):
+    enable_gates: bool | None = _newer(
+        _one_of(False, True, None), "twirl the circuit with Qiskit's pauli_twirl_2q_gates"
+    )
+    enable_measure: bool | None = _newer(_one_of(False, True, None), "use the Estimator, which does")
+    num_randomizations: int | Literal["auto"] = _count("auto")
 
 
 @dataclass
 class DynamicalDecouplingOptions(_Group):
-    enable: bool = _lacking(False, _USE_PASS)
-    sequence_type: None = _lacking(None, _USE_PASS)
-    extra_slack_distribution: None = _lacking(None, _USE_PASS)
-    scheduling_method: None = _lacking(None, _USE_PASS)
-    skip_reset_qubits: None = _lacking(None, _USE_PASS)
+    enable: bool = _newer(_one_of(False, True), "add the pulses with Qiskit's PadDynamicalDecoupling pass")
+    sequence_type: str = _one_of("XX", "XpXm", "XY4")
+    extra_slack_distribution: str = _one_of("middle", "edges")
+    scheduling_method: str = _one_of("alap", "asap")
+    skip_reset_qubits: bool = _one_of(False, True)
 
 
 @dataclass
 class ExecutionOptions(_Group):
     init_qubits: bool = _one_of(True, why="every shot starts from zeros")
     rep_delay: None = _one_of(None, why="the device's provider sets the delay between shots")
+    meas_type: str = _one_of("classified", why="devices give only bits")
 
 
 @dataclass
@@ -174,11 +188,13 @@ class EnvironmentOptions(_Group):
         lambda tags: tags is None or (isinstance(tags, tuple) and all(isinstance(each, str) for each in tags)),
         "give a list of texts",
     )
+    log_level: str = _one_of("WARNING", why="a job's log has everything; read it with `reprise logs`")
+    private: bool = _one_of(False, None, why="the journal keeps every job, which only you and operators can read")
 
 
 @dataclass
 class SimulatorOptions(_Group):
-    seed_simulator: None = _one_of(None, why="a device cannot be seeded; retrieve_job gives the same shots again")
+    seed_simulator: int | None = _one_of(None, why="a device cannot be seeded; retrieve_job gives the same shots again")
     noise_model: None = _lacking(None, _USE_AER)
     coupling_map: None = _lacking(None, _USE_AER)
     basis_gates: None = _lacking(None, _USE_AER)
@@ -186,11 +202,15 @@ class SimulatorOptions(_Group):
 
 @dataclass
 class PrimitiveOptions(_Group):
-    max_execution_time: None = _lacking(None, "give result() a timeout, and then cancel the job")
+    max_execution_time: float | None = _newer(
+        _option(None, lambda it: it is None or (_are_numbers((it,), 0) and it > 0), "give seconds, more than 0"),
+        "give result() a timeout, and then cancel the job",
+    )
     dynamical_decoupling: DynamicalDecouplingOptions = field(default_factory=DynamicalDecouplingOptions)
     execution: ExecutionOptions = field(default_factory=ExecutionOptions)
     environment: EnvironmentOptions = field(default_factory=EnvironmentOptions)
     simulator: SimulatorOptions = field(default_factory=SimulatorOptions)
+    experimental: None = _one_of(None, {}, why="Reprise has no experimental options")
 
 
 @dataclass

@@ -12,7 +12,6 @@ from qiskit.primitives import (
     BaseEstimatorV2,
     BasePrimitiveJob,
     BaseSamplerV2,
-    DataBin,
     EstimatorPubLike,
     PrimitiveResult,
     SamplerPubLike,
@@ -34,10 +33,12 @@ from .job import RepriseJob, checked
 from .measuring import Planner
 from .options import EstimatorOptions, Mitigation, PrimitiveOptions, SamplerOptions
 from .results import Analysis, EstimatorResult
+from .sampling import SamplingPlanner
 from .stacking import Pub, stacked
-from .sweeps import Points, dealt, dealt_by_point, pipelined
+from .sweeps import dealt, dealt_by_point, pipelined
 
 _ID_SEPARATOR = "+"
+_LONGEST_S = 1e9
 
 _Planned = tuple[Json, list[Command]]
 _Plan = Callable[[int, Any], _Planned]
@@ -185,6 +186,8 @@ def _options(kind: type[PrimitiveOptions]) -> Any:
 
 class _Primitive:
     options: PrimitiveOptions
+    _told: Json | None = None
+    """Asks the session to keep the time of each run, with these entries; see session.star."""
 
     def __init__(
         self, backend: RepriseBackend | None, mode: RepriseBackend | Session | None, devices: int | Sequence[str]
@@ -199,6 +202,11 @@ class _Primitive:
         """Finds a job again by its ``job_id()``, from any process."""
         return _found(self.backend, job_id)
 
+    def _timed(self, shares: int) -> Json:
+        """What the session of each share is to know of its time."""
+        most = self.options.max_execution_time
+        return (self._told or {}) | ({"most": min(most / shares, _LONGEST_S)} if most else {})
+
     def _start(
         self, dealt: Iterable[tuple[RepriseBackend, list[Command]]], plans: list[Json], stream: bool, tags: Tags
     ) -> list[RepriseJob]:
@@ -212,7 +220,7 @@ class _Primitive:
                     heading["share"] = [n, len(hands)]
                 hand[0] = replace(hand[0], label=hand[0].label | heading)
                 tagged = backend._tagged(self.options.environment.job_tags or ())._tagged(tags)
-                shares.append(tagged.start(hand, stream))
+                shares.append(tagged.start(hand, stream, timed=self._timed(len(hands))))
         except BaseException:
             for share in shares:
                 with suppress(QiskitError):  # The first error is the one to show.
@@ -242,25 +250,12 @@ class Sampler(_Primitive, BaseSamplerV2):
             self.default_shots = default_shots
 
     def run(self, pubs: Iterable[SamplerPubLike], *, shots: int | None = None, tags: Tags = ()) -> PrimitiveJob:
-        coerced = (SamplerPub.coerce(pub, self.default_shots if shots is None else shots) for pub in pubs)
-        plans, commands, metadata = _planned(pubs, coerced, lambda: _plan_sampling, self.backend)
+        planner = SamplingPlanner(self.options, lambda: self.backend.target)
+        coerced = (SamplerPub.coerce(pub, planner.default_shots if shots is None else shots) for pub in pubs)
+        plans, commands, metadata = _planned(pubs, coerced, lambda: planner.plan, self.backend)
         backends = self.backend._spread(self.devices)
         hands = zip(backends, dealt(commands, len(backends)), strict=True)
         return PrimitiveJob(self._start(hands, plans, stream=True, tags=tags), metadata)
-
-
-def _plan_sampling(n: int, pub: SamplerPub) -> _Planned:
-    circuit = pub.circuit
-    for register in circuit.cregs:
-        try:
-            DataBin(**{register.name: None}, shape=())
-        except (TypeError, ValueError) as error:
-            raise CannotRun(f"a sampler's result cannot hold a register named {register.name!r}; rename it") from error
-    registers = [[each.name, [circuit.find_bit(bit).index for bit in each]] for each in circuit.cregs]
-    points = Points(n, circuit, pub.parameter_values, pub.shots)
-    every = list(range(points.count))
-    commands = [replace(each, packed=True) for each in points.commands(every, every)] if every else []
-    return {"registers": registers, "metadata": {"shots": pub.shots}}, commands
 
 
 class Estimator(_Primitive, BaseEstimatorV2):
@@ -299,7 +294,7 @@ class Estimator(_Primitive, BaseEstimatorV2):
                 self.options.resilience.measure_mitigation = True
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None, tags: Tags = ()) -> PrimitiveJob:
-        planner = Planner(self.options)
+        planner = Planner(self.options, lambda: self.backend.target)
         if planner.mitigates and self.backend._move:
             raise CannotRun("mitigation needs one device for all of an estimate's shots; use a backend without move")
         coerced = (EstimatorPub.coerce(pub, precision) for pub in pubs)

@@ -6,7 +6,8 @@ were then in order, and an estimator's terms counted from place 0.
 
 import math
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from itertools import groupby, pairwise
+from operator import itemgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,18 +54,23 @@ def device_names(devices: Sequence[Iterable[str | None]], shape: Sequence[int]) 
 def sampled(plan: Json, outcomes: list[Outcome], by_row: bool) -> SamplerPubResult:
     """With ``by_row``, the metadata names each row's devices, and gives the ``spans`` of a row that has several."""
     shape, shots = tuple(plan["shape"]), plan["metadata"]["shots"]
+    twirls, twirl_shots = plan.get("twirls", (1, shots))
     size, registers = math.prod(shape), dict(plan["registers"])
     arrays = {name: np.zeros((size, shots, (len(cells) + 7) // 8), np.uint8) for name, cells in registers.items()}
     starts: list[list[tuple[int, str | None]]] = [[] for _ in range(size)]
-    for number, outcome in sorted(enumerate(outcomes), key=lambda each: each[1].label.get("from", 0)):
-        label, first = outcome.label, outcome.label.get("from", 0)
-        for place, row in zip(label.get("places", [number]), outcome.rows or [outcome], strict=True):
-            bits = _of_shots(row.shots, label)
-            span = slice(first, first + len(bits) if "from" in label else shots)
+    for number, outcome in enumerate(outcomes):
+        label = outcome.label
+        for position, row in zip(label.get("places", [number]), outcome.rows or [outcome], strict=True):
+            bits, (place, twirl) = _of_shots(row.shots, label), divmod(position, twirls)
+            if "flips" in label:
+                bits = bits.copy()
+                bits[:, plan["flipped"]] ^= np.array([each[twirl] == "1" for each in label["flips"]], np.uint8)
+            first = twirl * twirl_shots + label.get("from", 0)
+            bits = bits[: max(shots - first, 0)]  # The twirls' shots were rounded up.
+            span = slice(first, first + len(bits) if "from" in label or twirls > 1 else shots)
             for name, cells in registers.items():
                 arrays[name][place, span] = _big_endian(bits, cells)
-            if not starts[place] or starts[place][-1][1] != row.device:
-                starts[place].append((first, row.device))
+            starts[place].append((first, row.device))
     data = {
         name: BitArray(array.reshape(*shape, *array.shape[1:]), len(registers[name])) for name, array in arrays.items()
     }
@@ -75,7 +81,8 @@ def sampled(plan: Json, outcomes: list[Outcome], by_row: bool) -> SamplerPubResu
 
 
 def _sources(starts: list[list[tuple[int, str | None]]], shape: tuple[int, ...], shots: int) -> Json:
-    """Takes for each row the shots at which a device took over."""
+    """Takes for each row the first shot of each of its pieces, with the device."""
+    starts = [[next(same) for _, same in groupby(sorted(each, key=itemgetter(0)), itemgetter(1))] for each in starts]
     spans = [
         (index, slice(first, end), device)
         for index, of_row in zip(np.ndindex(shape), starts, strict=True)

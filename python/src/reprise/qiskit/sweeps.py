@@ -9,7 +9,8 @@ import numpy as np
 from qiskit import QuantumCircuit
 from qiskit.primitives import BindingsArray
 
-from ..session import MAX_SHOTS, Command
+from .._batching import MAX_SHOTS
+from ..session import Command
 from .binding import bindable
 from .errors import CannotRun
 from .shortening import shortened

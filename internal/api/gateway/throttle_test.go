@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
+	"github.com/reprise-grid/reprise/internal/api/access"
+)
+
+// slowSubmits refuses submissions, or answers them once it is released.
+type slowSubmits struct {
+	reprisev1connect.UnimplementedRepriseServiceHandler
+	refuses  bool
+	arrived  atomic.Int64
+	released chan struct{}
+}
+
+func (s *slowSubmits) Submit(context.Context, *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
+	if s.arrived.Add(1) <= mostPending && s.refuses {
+		return nil, overloaded(longestHint, errors.New("busy"))
+	} else if !s.refuses {
+		<-s.released
+	}
+	return respond(new(reprisev1.SubmitResponse), nil)
+}
+
+func TestAFloodBacksUpInItsSenderUnlessOthersShareItsConnection(t *testing.T) {
+	const flood = 3000
+	for name, test := range map[string]struct {
+		refuses, heldBack bool
+		other             string
+	}{
+		"waiting": {false, true, "hog"},
+		"refused": {true, true, "hog"},
+		"shared":  {false, false, "alice"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service := &slowSubmits{refuses: test.refuses, released: make(chan struct{})}
+			_, api := reprisev1connect.NewRepriseServiceHandler(service, connect.WithInterceptors(connect.UnaryInterceptorFunc(throttled)))
+			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if claim(w, r, &access.Caller{User: r.Header.Get("User")}) {
+					api.ServeHTTP(w, r)
+				}
+			}))
+			server.Listener, server.EnableHTTP2 = newConnections(server.Listener, newDoor()), true
+			server.Config.ConnContext, server.Config.HTTP2 = withConnection, &http.HTTP2Config{MaxConcurrentStreams: 2 * flood}
+			server.StartTLS()
+			defer server.Close()
+			client := reprisev1connect.NewRepriseServiceClient(server.Client(), server.URL)
+			var calls sync.WaitGroup
+			submit := func(user string, count int) {
+				for range count {
+					calls.Go(func() {
+						request := connect.NewRequest(&reprisev1.SubmitRequest{Source: string(make([]byte, 200))})
+						request.Header().Set("User", user)
+						if _, err := client.Submit(t.Context(), request); err != nil && connect.CodeOf(err) != connect.CodeResourceExhausted {
+							t.Error(err)
+						}
+					})
+				}
+			}
+			await := func(count int64) {
+				eventually(t, "the requests to arrive", func() bool { return service.arrived.Load() >= count })
+			}
+			submit(test.other, 1)
+			await(1)
+			began := time.Now()
+			submit("hog", mostPending-1)
+			await(mostPending)
+			time.Sleep(50 * time.Millisecond)
+			if submit("hog", flood); !test.heldBack {
+				await(mostPending + flood)
+			} else if time.Sleep(400 * time.Millisecond); service.arrived.Load() > flood/2 && time.Since(began) < longestHint {
+				t.Errorf("%d requests have been read", service.arrived.Load())
+			}
+			close(service.released)
+			calls.Wait()
+		})
+	}
+}

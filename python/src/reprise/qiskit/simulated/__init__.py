@@ -1,0 +1,1 @@
+"""A noisy processor with a real lattice, which Aer simulates. ``reprise up --aer`` serves one."""

@@ -12,7 +12,7 @@ from cores import keep_to_cores
 
 def pytest_configure(config: pytest.Config) -> None:
     if worker := os.environ.get("PYTEST_XDIST_WORKER"):
-        keep_to_cores(int(worker.removeprefix("gw")), 4)
+        keep_to_cores(int(worker.removeprefix("gw")), 3)
     scratch = tempfile.TemporaryDirectory(prefix="reprise-wheel-")
     config.add_cleanup(scratch.cleanup)
     dist, site = Path(scratch.name, "dist"), Path(scratch.name, "site")

@@ -1473,7 +1473,7 @@ type JobEvent struct {
 	Fault  uint64                 `protobuf:"varint,5,opt,name=fault,proto3" json:"fault,omitempty"`
 	// In a job's own log: who submitted it, told it to finish, or cancelled it. Since semantics 4.
 	Author *Author `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
-	// Set if that is what has changed. Since semantics 6.
+	// Set if that is what has changed. Since semantics 7.
 	Setback       Setback `protobuf:"varint,300,opt,name=setback,proto3,enum=reprise.v1.Setback" json:"setback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1280,7 +1280,7 @@ type Job struct {
 	Members *Tally `protobuf:"bytes,145,opt,name=members,proto3" json:"members,omitempty"`
 	// For a member, the revision of its array or schedule whose changes it has. Since semantics 5.
 	ParentRevision uint64 `protobuf:"varint,146,opt,name=parent_revision,json=parentRevision,proto3" json:"parent_revision,omitempty"`
-	// Set if a recovery or restore has given up history in which it may have run. Since semantics 6.
+	// Set if a recovery or restore has given up history in which it may have run. Since semantics 7.
 	Setback       Setback `protobuf:"varint,300,opt,name=setback,proto3,enum=reprise.v1.Setback" json:"setback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

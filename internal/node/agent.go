@@ -85,6 +85,9 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, memb
 		if !comes {
 			return err
 		}
+		if turn.Claim != nil {
+			turn.Claim.OutwaitsWindows = o.MayNotStop && !candidate.Insists
+		}
 		if err = p.hold(ctx, turn); !candidate.GoesOnAfter(turn, err) {
 			return err
 		} else if ctx.Err() != nil {

@@ -17,7 +17,7 @@ func TestDemoPassesAndLeavesNothing(t *testing.T) {
 func TestWithoutAClusterErrorsNameTheWayOut(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	u.json("version").is("semantics", 6)
+	u.json("version").is("semantics", 7)
 	u.fails("reprise up", "jobs")
 	u.fails("--key", "verify", "missing.evidence")
 	u.fails("usage: reprise status JOB", "status")

@@ -35,7 +35,7 @@ var releases = []release{
 }
 
 // rolls reports whether the release's nodes can run beside this one's.
-func (r release) rolls() bool { return r.semantics == int(rules.Previous().Version()) }
+func (r release) rolls() bool { return r.semantics >= int(rules.Oldest().Version()) }
 
 // takeOver starts a stopped cluster of the release with this source, and sees it through the switch.
 func (u user) takeOver(r release) {

@@ -37,6 +37,11 @@ var frozen = map[string]string{
 	"semantics5.tar.zst":         "61329ebced9a51c04bd67d0f2a627d8c31d1abb659642070edf294a6853660ee",
 	"corpus/semantics5.tar.zst":  "07536d1797270c9079df35e47a966bf54283ac71c8d82b697b4aa664dfede8fa",
 	"folders/semantics5.tar.zst": "d0a8c2ae466128d7905abd4032365918a94c13970a493dc6039c56af0895ed6f",
+	// 00ee13eb
+	"semantics6.json":            "d6508bce48852c5ba21c3100751a780ad6a8a52e55d5969b9353ab7651d0bf88",
+	"semantics6.tar.zst":         "ae584e262ef7ba4d67f45642cd602fd6e6803b0e14330d35f6c9b16f4661b3ab",
+	"corpus/semantics6.tar.zst":  "dad41b02342efd2a96646c46035eb002a5643054f41727134260f81ecb08d23d",
+	"folders/semantics6.tar.zst": "7ac7dab4a80390169a28f1bb015483289eb56b97d54f62aae275f7c48b7a029c",
 }
 
 func TestTheFixturesOfReleasesNeverChange(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // replica meets none, and would serve clients under the old ones. So it is heard only as far as it needs to be
 // named in the status, and to come to what stops it. A worker does nothing before it has a copy to run.
 func (m *Members) AllowPrevious(from model.NodeID, msg proto.Message) error {
-	if from.Role() != model.Journal || rules.InForce(m.Topology()) == rules.Previous() {
+	if from.Role() != model.Journal || rules.InForce(m.Topology()) == rules.Oldest() {
 		return nil
 	}
 	switch msg.(type) {

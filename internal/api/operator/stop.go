@@ -28,7 +28,7 @@ func (c Cluster) LeaseStop(ctx context.Context, lease *reprisev1.LeaseStop) erro
 	if err != nil {
 		return err
 	}
-	if old := JournalBefore(status, rules.Previous().Version()); old != nil {
+	if old := JournalBefore(status, rules.Oldest().Version()); old != nil {
 		return fmt.Errorf("%s runs the earlier release %s, which this one cannot work beside; to upgrade, stop every node and agent, and then start them all",
 			old.Node, old.Release)
 	}

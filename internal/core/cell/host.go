@@ -13,6 +13,7 @@ import (
 // host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
 var (
 	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?, timed?")
+	hostBeforeTimes  = newHost(queueOptions, ", wait?", ", once?, packed?, follows?")
 	hostBeforeChains = newHost(queueOptions, ", wait?", ", once?, packed?")
 	hostBeforeQueue  = newHost("", "", "")
 )
@@ -20,8 +21,10 @@ var (
 const queueOptions = ", queue?, priority?, deadline?, idle?, needs?"
 
 func hostOf(language rules.Set) *vm.Host {
-	if language.ChainsCommands() {
+	if language.TimesCommands() {
 		return host
+	} else if language.ChainsCommands() {
+		return hostBeforeTimes
 	} else if language.QueuesFairly() {
 		return hostBeforeChains
 	}

@@ -37,7 +37,7 @@ func (c *Cell) isLargeCall(m *message) bool {
 
 // mayUndo reports whether the recv that is handed a message may have to go on, and so needs its deadline.
 func (c *Cell) mayUndo(m *message) bool {
-	return c.isLargeCall(m) || c.public && m != nil && m.kind == kindCall
+	return c.isLargeCall(m) || c.public && m != nil && m.kind == kindCall && c.rules.KeepsUndoneDeadlines()
 }
 
 // prepareUndo comes before a process wakes with a call.

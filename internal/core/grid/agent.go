@@ -228,7 +228,7 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 	}
 	if a.incarnation != in.source {
 		g.outwait(a, a.lastWord(in.source, start) != nil)
-		g.outwaitWindows(a, start.Terms)
+		g.outwaitWindows(a, start)
 	}
 	if losses := g.unaccounted(in.ordinal, a, a.incarnation != in.source); in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start, losses)

@@ -106,15 +106,16 @@ func (g *Grid) Outwaits(node model.NodeID) bool {
 
 // abandon notes a window in which equipment that cannot be stopped may be at work.
 func (g *Grid) abandon(r *reservation) {
-	if d := r.device; g.Rules().HandsOverWindows() && g.usableUntil(r) != 0 {
+	if d := r.device; (d.agent.terms != nil || g.Rules().OutwaitsAnyPredecessor()) && g.usableUntil(r) != 0 {
 		d.abandonedUntil = max(d.abandonedUntil, r.End)
 	}
 }
 
 // outwaitWindows closes each device to the end of every window in which the last incarnation may have begun a command, if it or its successor may not stop.
-func (g *Grid) outwaitWindows(a *agent, next *journalpb.Terms) {
+func (g *Grid) outwaitWindows(a *agent, next *journalpb.AgentStart) {
+	mayNotStop := a.terms.GetMayNotStop() || next.Terms.GetMayNotStop() || next.Claim.GetOutwaitsWindows()
 	for _, d := range a.devices {
-		if (a.terms.GetMayNotStop() || next.GetMayNotStop()) && !d.handedOver() {
+		if mayNotStop && !d.handedOver() {
 			for _, r := range d.appendStarting(nil, 0, g.announced) {
 				g.abandon(r)
 			}

@@ -4,4 +4,4 @@ package model
 
 // Semantics is the latest version of the rules by which the grid, cells and programs
 // decide. Seals record the version in force.
-const Semantics = 6
+const Semantics = 7

@@ -28,7 +28,7 @@ type Seal struct {
 	Chained Epoch
 	// Doubted says that the cluster has gone on from a stop, and that its clocks are ahead of Time. Agents hold their devices idle meanwhile.
 	Doubted bool
-	// Leapt says that no monotonic clock has measured the time since the seal before, so far less may have passed. Since semantics 6.
+	// Leapt says that no monotonic clock has measured the time since the seal before, so far less may have passed. Since semantics 7.
 	Leapt bool
 }
 

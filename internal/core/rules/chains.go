@@ -1,7 +1,7 @@
 package rules
 
-// ChainsCommands says that run takes follows, which has a device pass over a command if the one before it failed, and timed.
+// ChainsCommands says that run takes follows, which has a device pass over a command if the one before it failed.
 func (s Set) ChainsCommands() bool { return s.Version() >= 6 }
 
-// ListsParameters says that dir gives those of a built-in function, so that a program can ask whether run takes timed.
-func (s Set) ListsParameters() bool { return s.Version() >= 6 }
+// TimesCommands says that run takes timed, and that dir gives the parameters of a built-in function, so that a program can ask.
+func (s Set) TimesCommands() bool { return s.Version() >= 7 }

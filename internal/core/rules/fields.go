@@ -9,7 +9,7 @@ import "google.golang.org/protobuf/encoding/protowire"
 type schema map[string]map[protowire.Number]string
 
 // schemas are those of the releases, by version from 1.
-var schemas = [...]schema{schema1, schema2, schema3, schema4, schema5}
+var schemas = [...]schema{schema1, schema2, schema3, schema4, schema5, schema6}
 
 // Knows reports whether the release of these rules had a field in a message of the grid's inputs.
 func (s Set) Knows(message string, field protowire.Number) bool {

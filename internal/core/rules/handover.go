@@ -6,4 +6,8 @@ package rules
 func (s Set) HandsOverWindows() bool { return s.Version() >= 6 }
 
 // OutwaitsLeaps says that a seal is marked if logical time has leapt, and that this shortens no wait for an agent.
-func (s Set) OutwaitsLeaps() bool { return s.Version() >= 6 }
+func (s Set) OutwaitsLeaps() bool { return s.Version() >= 7 }
+
+// OutwaitsAnyPredecessor says that terms state whether equipment may not stop, and that the grid notes the windows of an incarnation without terms too.
+// Before, only a standby's claim could ask for the wait.
+func (s Set) OutwaitsAnyPredecessor() bool { return s.Version() >= 7 }

@@ -2,11 +2,14 @@ package rules
 
 import "github.com/reprise-grid/reprise/internal/core/model"
 
-// previous is the semantics of the last release, beside whose nodes this one can run.
-const previous = model.Semantics - 1
+// oldest is the semantics of the earliest release beside whose nodes this one can run.
+const oldest = 5
 
-// Previous returns the rules of the last release. A cluster keeps them until an operator finalizes its upgrade.
-func Previous() Set { return Set{previous - 1} }
+// Previous returns the rules of the last release.
+func Previous() Set { return Set{model.Semantics - 2} }
+
+// Oldest returns the earliest rules that this release serves. A cluster keeps those or later ones until an operator finalizes its upgrade.
+func Oldest() Set { return Set{oldest - 1} }
 
 // InForce returns the rules that a topology names. They say what a node may write and send. What it reads must not depend
 // on them, since another node may hear of a switch first.
@@ -15,13 +18,13 @@ func Previous() Set { return Set{previous - 1} }
 func InForce(topology interface{ GetSemantics() uint32 }) Set { return Named(topology.GetSemantics()) }
 
 // Named is InForce for a version that a node has named. This release admits nothing under earlier rules than
-// Previous, and takes the latest for any that it does not know.
-func Named(version uint32) Set { return Set{min(max(version, previous), model.Semantics) - 1} }
+// Oldest, and takes the latest for any that it does not know.
+func Named(version uint32) Set { return Set{min(max(version, oldest), model.Semantics) - 1} }
 
 // Served returns the rules under which this release runs a journal that was left under that version. One from before
-// the last release is switched at once: its nodes cannot run beside this one's, so there is nothing to wait for.
+// Oldest is switched at once: its nodes cannot run beside this one's, so there is nothing to wait for.
 func Served(left uint32) Set {
-	if left < previous {
+	if left < oldest {
 		return Latest()
 	}
 	return Named(left)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyAFullStopUpgradeSwitchesByItself(t *testing.T) {
-	for left, want := range map[uint32]Set{0: Latest(), previous - 1: Latest(), previous: Previous(), model.Semantics + 1: Latest()} {
+	for left, want := range map[uint32]Set{0: Latest(), oldest - 1: Latest(), oldest: Oldest(), model.Semantics - 1: Previous(), model.Semantics + 1: Latest()} {
 		if got := Served(left); got != want {
 			t.Errorf("a journal left under %d is served under %d, not %d", left, got.Version(), want.Version())
 		}
@@ -17,8 +17,8 @@ func TestOnlyAFullStopUpgradeSwitchesByItself(t *testing.T) {
 
 // An empty node of a cluster that was founded long ago knows only the founding topology.
 func TestAStaleTopologyNeverTurnsNewRulesOn(t *testing.T) {
-	for _, stale := range []*journalpb.Topology{nil, {Semantics: 1}, {Semantics: previous - 1}, {Semantics: previous}} {
-		if got := InForce(stale); got != Previous() {
+	for _, stale := range []*journalpb.Topology{nil, {Semantics: 1}, {Semantics: oldest - 1}, {Semantics: oldest}} {
+		if got := InForce(stale); got != Oldest() {
 			t.Errorf("%v puts semantics %d in force", stale, got.Version())
 		}
 	}

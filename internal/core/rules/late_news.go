@@ -9,4 +9,4 @@ func (s Set) NamesALateGrid() bool { return s.Version() >= 6 }
 
 // PassesOnLateFaults says that a fault which lists a job after its end also lists those that have taken its result,
 // and that a job which had a window is kept for as long as such news can come.
-func (s Set) PassesOnLateFaults() bool { return s.Version() >= 6 }
+func (s Set) PassesOnLateFaults() bool { return s.Version() >= 7 }

@@ -27,4 +27,4 @@ func (s Set) UndoesLargeCalls() bool { return s.Version() >= 5 }
 
 // GathersCrossings says that a lane marks the crossings between parts that are followed by another in their entry, and that a cell
 // keeps what those cause for the next. Before, each caused crossings of its own, so a split job had one for nearly every message.
-func (s Set) GathersCrossings() bool { return s.Version() >= 6 }
+func (s Set) GathersCrossings() bool { return s.Version() >= 7 }

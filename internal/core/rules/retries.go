@@ -9,4 +9,4 @@ func (s Set) RepliesToOwnAddresses() bool { return s.Version() >= 2 }
 
 // RetriesBlindly says that an array's retry waits only for a service that has ended or was told to finish. Before, it also
 // waited while a fault was terminating one, which changed when a job outside that fault's scope began.
-func (s Set) RetriesBlindly() bool { return s.Version() >= 6 }
+func (s Set) RetriesBlindly() bool { return s.Version() >= 7 }

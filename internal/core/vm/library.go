@@ -249,7 +249,7 @@ func (m *Machine) attrNames(v Value) []string {
 	case KindModule:
 		return v.module().members
 	case KindBuiltin:
-		if b := v.builtin(); m.rules.ListsParameters() {
+		if b := v.builtin(); m.rules.TimesCommands() {
 			if b.fn == nil {
 				b = m.hostFuncs[b.hostIndex]
 			}

@@ -117,7 +117,7 @@ type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For how many nanoseconds its equipment may go on after a command is told to stop, or the agent dies.
 	StopsWithin int64 `protobuf:"varint,1,opt,name=stops_within,json=stopsWithin,proto3" json:"stops_within,omitempty"`
-	// Nobody has said that the equipment can be stopped, so a successor takes a command to run until its window ends.
+	// Nobody has said that the equipment can be stopped, so a successor takes a command to run until its window ends. Since semantics 7.
 	MayNotStop    bool `protobuf:"varint,2,opt,name=may_not_stop,json=mayNotStop,proto3" json:"may_not_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,10 +419,12 @@ func (x *HandedWindow) GetIdleSince() int64 {
 
 // Makes a start depend on this incarnation, or with 0 none, being the last, and being done with its devices.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Like Terms.may_not_stop, for semantics 6, which lacks that.
+	OutwaitsWindows bool `protobuf:"varint,2,opt,name=outwaits_windows,json=outwaitsWindows,proto3" json:"outwaits_windows,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -460,6 +462,13 @@ func (x *Claim) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Claim) GetOutwaitsWindows() bool {
+	if x != nil {
+		return x.OutwaitsWindows
+	}
+	return false
 }
 
 // A window has lost time, by default because an earlier window's command had not let go of its device.
@@ -707,9 +716,10 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\fnext_command\x18\x03 \x01(\x04R\vnextCommand\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x1d\n" +
 	"\n" +
-	"idle_since\x18\x05 \x01(\x03R\tidleSince\")\n" +
+	"idle_since\x18\x05 \x01(\x03R\tidleSince\"T\n" +
 	"\x05Claim\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"l\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
+	"\x10outwaits_windows\x18\x02 \x01(\bR\x0foutwaitsWindows\"l\n" +
 	"\x06HeldUp\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

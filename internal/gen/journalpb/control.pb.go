@@ -657,7 +657,7 @@ type Control_Handover struct {
 }
 
 type Control_Confirmation struct {
-	// Since semantics 6.
+	// Since semantics 7.
 	Confirmation *Confirmation `protobuf:"bytes,300,opt,name=confirmation,proto3,oneof"`
 }
 
@@ -820,7 +820,7 @@ type Loss struct {
 	Lanes []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	// 64 random bits, which decide how many job ids are skipped. Since semantics 4.
 	Draw uint64 `protobuf:"fixed64,2,opt,name=draw,proto3" json:"draw,omitempty"`
-	// Every data lane is whole up to the last seal, so no window that had ended by then can have lost anything. Since semantics 6.
+	// Every data lane is whole up to the last seal, so no window that had ended by then can have lost anything. Since semantics 7.
 	Aligned       bool `protobuf:"varint,300,opt,name=aligned,proto3" json:"aligned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

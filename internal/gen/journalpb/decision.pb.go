@@ -469,7 +469,7 @@ type Request_Waits struct {
 }
 
 type Request_Slept struct {
-	// Answers a lost: no process can have run before this time, whatever messages were lost. Since semantics 6.
+	// Answers a lost: no process can have run before this time, whatever messages were lost. Since semantics 7.
 	Slept int64 `protobuf:"varint,300,opt,name=slept,proto3,oneof"`
 }
 
@@ -2111,7 +2111,7 @@ type Decision_Go struct {
 }
 
 type Decision_Setback struct {
-	// The job is suspended or restricted from now on, or is so no more. Since semantics 6, like the next.
+	// The job is suspended or restricted from now on, or is so no more. Since semantics 7, like the next.
 	Setback reprisev1.Setback `protobuf:"varint,300,opt,name=setback,proto3,enum=reprise.v1.Setback,oneof"`
 }
 

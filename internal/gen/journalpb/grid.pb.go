@@ -1796,9 +1796,9 @@ type GridJob struct {
 	// The project that it asked for, and then each other that has been its payer. Empty while there is no other. Since semantics 3.
 	Payers []string `protobuf:"bytes,14,rep,name=payers,proto3" json:"payers,omitempty"`
 	Loss   uint64   `protobuf:"varint,60,opt,name=loss,proto3" json:"loss,omitempty"`
-	// A window of its has passed, of which an agent may yet report lost time. Since semantics 6.
+	// A window of its has passed, of which an agent may yet report lost time. Since semantics 7.
 	HadWindow bool `protobuf:"varint,300,opt,name=had_window,json=hadWindow,proto3" json:"had_window,omitempty"`
-	// So many of its parts have yet to say that they slept until that time. Since semantics 6.
+	// So many of its parts have yet to say that they slept until that time. Since semantics 7.
 	Sleepers      uint32 `protobuf:"varint,301,opt,name=sleepers,proto3" json:"sleepers,omitempty"`
 	SleptUntil    int64  `protobuf:"varint,302,opt,name=slept_until,json=sleptUntil,proto3" json:"slept_until,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -64,7 +64,7 @@ func (l *Lane) beginTerm() {
 // served returns the oldest rules under which the lane admits inputs.
 func (l *Lane) served() rules.Set {
 	if l.standby == nil {
-		return rules.Previous() // A data lane follows its markers.
+		return rules.Oldest() // A data lane follows its markers.
 	}
 	books := l.log.Ledger
 	left := max(books.Seal.Semantics, cmp.Or(books.Topology, l.log.Topology).GetSemantics())

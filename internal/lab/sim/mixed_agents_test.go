@@ -21,7 +21,7 @@ func mixedWorld(old ...int) (w *world, replicas []uint32, leaders *[]model.NodeI
 			w, replicas = newWorld(seed, nil), tried.topology.Lanes[1].Replicas
 		}
 	}
-	w.calm, w.rules, leaders = true, rules.Previous(), new([]model.NodeID)
+	w.calm, w.rules, leaders = true, rules.Oldest(), new([]model.NodeID)
 	isOld := func(a actor.Addr) bool { return slices.Contains(old, slices.Index(replicas, uint32(a.Node))) }
 	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
 		switch m := msg.(type) {

@@ -22,7 +22,7 @@ func upgrades(seed uint64) bool { return seed >= firstUpgradeSeed && seed%upgrad
 
 func foundingRules(seed uint64) rules.Set {
 	if upgrades(seed) {
-		return rules.Previous()
+		return rules.Oldest()
 	}
 	return rules.Latest()
 }

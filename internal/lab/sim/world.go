@@ -245,7 +245,7 @@ func (w *world) addJournal(cfg server.Config) {
 		if cfg.Disk = n.Disk(); m.running != nil {
 			w.clocks.restarted = append(w.clocks.restarted, cfg.ID)
 		}
-		if cfg.Configured, cfg.Lanes.Earlier = w.growth.configuredNodes(), 0; w.rules.Version() < rules.Previous().Version() {
+		if cfg.Configured, cfg.Lanes.Earlier = w.growth.configuredNodes(), 0; w.rules.Version() < rules.Oldest().Version() {
 			cfg.Lanes.Earlier = w.rules.Version()
 		}
 		cfg.HostGrid = new(gridhost.Spawner).Spawn

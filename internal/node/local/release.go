@@ -24,7 +24,7 @@ func (c *Cluster) CheckRelease(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	if node := operator.JournalBefore(c.status(ctx), rules.Previous().Version()); node != nil {
+	if node := operator.JournalBefore(c.status(ctx), rules.Oldest().Version()); node != nil {
 		return fmt.Errorf("%s runs the earlier release %s; %w", node.Node, node.Release, errEarlierRelease)
 	}
 	return nil

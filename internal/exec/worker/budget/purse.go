@@ -10,9 +10,12 @@ import (
 // Beside its cells, a worker holds the crossings that they have sent, until those are settled. They get a part
 // of its memory, and the rest lie on the disk. Those come back a few at a time, to travel to their lanes.
 // It also holds the inputs that cells have yet to take. Beyond their part, those stay in the lanes.
+// And each reply has a place in memory, even if its body is on the disk. Beyond their part, the cells wait.
 const (
 	// These are parts of the cells' share.
-	keptOf, travellingOf, backlogOf, allowanceOf = 4, 8, 2, 128
+	keptOf, travellingOf, backlogOf, placesOf, allowanceOf = 4, 8, 2, 2, 128
+	// A copy with under one part in copyOf of the replies' places takes more, so a lane that is down holds up no other.
+	copyOf = 256
 	// A lane with under one part in laneOf of what may travel takes more, so one that is down holds up no other.
 	laneOf = 8
 	// With one part in jammedOf of the share on its way, which takes a full disk, cells wait to grow.
@@ -23,7 +26,7 @@ const (
 
 // purses is the sum of all copies' Purses.
 type purses struct {
-	kept, backlog atomic.Int64
+	kept, backlog, places atomic.Int64
 
 	mu         sync.Mutex
 	travelling int64
@@ -32,8 +35,8 @@ type purses struct {
 
 // Purse is one run of a copy's part of that memory.
 type Purse struct {
-	pool          *Pool
-	kept, backlog int64
+	pool                  *Pool
+	kept, backlog, places int64
 	// byLane is what travels, and nil after Close. The lock of purses guards it.
 	byLane map[model.LaneID]int64
 }
@@ -54,6 +57,18 @@ func (u *Purse) Overdrawn() bool { return u.pool.purses.kept.Load()/2 > u.pool.s
 func (u *Purse) Keep(bytes int64) {
 	u.kept += bytes
 	u.pool.purses.kept.Add(bytes)
+}
+
+// Place notes a change in the memory of replies that no disk can take.
+func (u *Purse) Place(bytes int64) {
+	u.places += bytes
+	u.pool.purses.places.Add(bytes)
+}
+
+// Crowded reports whether the worker's replies have used up their part, and this copy has more than a few of them.
+func (u *Purse) Crowded() bool {
+	limit := u.pool.share / placesOf
+	return u.places > limit/copyOf && u.pool.purses.places.Load() > limit
 }
 
 // Backlog notes how much of its feed the copy holds, and returns how much the other copies leave it.
@@ -109,6 +124,7 @@ func (u *Purse) move(lane model.LaneID, bytes int64) {
 // Close gives back all that the purse holds. What arrives afterwards does not count.
 func (u *Purse) Close() {
 	u.Keep(-u.kept)
+	u.Place(-u.places)
 	u.Backlog(0)
 	u.pool.purses.mu.Lock()
 	defer u.pool.purses.mu.Unlock()

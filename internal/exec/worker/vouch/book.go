@@ -29,6 +29,8 @@ const (
 	packedBytes = 1 << 10
 	// A reply on the disk takes a round trip more, so one of up to shortReply goes there only once the purse is overdrawn.
 	shortReply = 16 << 10
+	// placeBytes is the most that a reply holds which no disk can take: its mark, in an array with room to grow, and a body too short to be shelved.
+	placeBytes = 2*markBytes + CrossingWeight
 )
 
 var repeatWaits = backoff.Waits[time.Duration]{First: firstWait, Most: longestWait}
@@ -108,6 +110,7 @@ func (b *Book) AddReply(reply *meshpb.Output) {
 	o.packed = replies.Pack(reply)
 	o.mark = gate.Mark(o.packed)
 	b.replyBytes += markBytes + len(o.packed)
+	b.purse.Place(placeBytes)
 	if size := len(o.packed); b.Shelve != nil && (size > shortReply && !b.purse.Fits(int64(size)) || size > CrossingWeight && b.purse.Overdrawn()) {
 		if o.shelved = b.Shelve(o.packed); o.shelved != nil {
 			o.packed = nil
@@ -272,7 +275,7 @@ func (b *Book) finish(s *stream, n int) {
 
 // Forget drops what the journal calls settled or delivered. If the replies are too many, it also drops those that the leader has.
 func (b *Book) Forget(settled, delivered model.Epoch) {
-	if b.settled, b.after = max(b.settled, settled), max(b.after, delivered); b.replyBytes > replies.KeptBytes {
+	if b.settled, b.after = max(b.settled, settled), max(b.after, delivered); b.replyBytes > replies.KeptBytes || b.purse.Crowded() {
 		b.after = max(b.after, b.covered)
 	}
 	b.streams = slices.DeleteFunc(b.streams, func(s *stream) bool {
@@ -284,6 +287,7 @@ func (b *Book) Forget(settled, delivered model.Epoch) {
 			b.pass(s, s.countThrough(b.covered))
 			n = s.countThrough(b.after)
 			b.replyBytes -= n * markBytes
+			b.purse.Place(-int64(n) * placeBytes)
 		}
 		b.pass(s, n)
 		b.finish(s, n)

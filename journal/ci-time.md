@@ -31,6 +31,16 @@ With an empty build cache, the first half took 297 s, Go's tests on real clocks 
 - **Dividing the cores between the halves** keeps them apart too, but gives the real clocks fewer cores for longer, and needs `taskset`.
 - **Folders in memory** would end the contention for the disk, but no test would then meet a real sync.
 
+## Cores of their own
+
+CI then refused three landings of four, each for one or two tests. A review by a model found that Go's packages, with up to eight clusters each, ran on the very cores to which the eight Python processes were pinned. So we took back two choices above, and let CI take up to 25 minutes.
+
+- On real clocks, Go's tests keep to one half of the cores, four packages at a time. Python's keep to the other, in five processes of three cores. The crash trials then run alone, as the rolling upgrade does.
+- Go's cache keeps no result of that half. It had let a local run reuse one lucky pass, which a fresh CI then drew again.
+- `scripts/repeat` runs a test 20 times, with a copy on each core, and counts the failures. A new or changed test on a real clock passes it before it is merged.
+
+Nothing is retried. [Each failure on the way](ci-failures.md) is listed with its cause.
+
 ## What can still fail by chance
 
 In one run beside other work, at a load average of 400 to 600 and 0.1 s a sync, twelve tests failed that pass on a quiet machine. Most had lost a short window, or run out of time. One showed [a real gap](bugs/a-slow-node-answered-before-it-repeated-an-unshare.md). The disk is the scarcer resource: no stage limits its syncs.

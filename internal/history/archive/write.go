@@ -142,7 +142,7 @@ func layOut(ctx context.Context, object io.Writer, receipt *historypb.Receipt, i
 	})
 	w.endFrame()
 	w.endStripe()
-	receipt.State, receipt.Sha256 = w.section(books.Save()), sum.Sum(nil)
+	receipt.State, receipt.Sha256 = w.section(books.SaveBase()), sum.Sum(nil)
 	return errors.Join(err, w.err)
 }
 

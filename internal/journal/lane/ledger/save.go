@@ -27,6 +27,16 @@ func CheckTopology(t *journalpb.Topology) error {
 // Save returns the ledger as an encoded journalpb.LaneState.
 func (l *Ledger) Save() []byte { return l.Streams.saveInto(l.stateButStreams()) }
 
+// SaveBase is Save for the end of a segment. A log begins there only once every epoch so far is chained, so it leaves out what
+// the chain still needs of them. While a lane is down that grows without end, and each segment would repeat it.
+func (l *Ledger) SaveBase() []byte {
+	base := *l
+	if rules.Of(l.Seal).BoundsSegments() {
+		base.Unchained, base.balances = nil, nil
+	}
+	return base.Save()
+}
+
 // SaveLater returns a function that gives what Save does now. Any goroutine may call that, and so do most of the work.
 func (l *Ledger) SaveLater() func() []byte {
 	state, streams := proto.CloneOf(l.stateButStreams()), l.Streams.Clone()

@@ -10,7 +10,7 @@ Removing an agent left its provider's name taken for good. No other credential c
 |---|---|---|
 | When may another agent take a provider? | Once the journal says that its agent is removed. The start then counts as a restart, so later windows survive. | The latest start wins: two agents set up by mistake would revoke each other's windows for ever. Silence frees it: a partition would too. |
 | How do nodes get new files? | They read their folder each second, and keep the last set that fitted together | Over the mesh: a leaked key could then replace the others. A rolling restart: it is slow, and costs an agent its open windows. |
-| How is the authority replaced? | Trust both, issue anew, distrust the old. Each step waits for the nodes' own reports. | Cross-signing would save a step and spare clients, but the first release's authorities have a path length of 0. |
+| How is the authority replaced? | Trust both, issue anew, distrust the old. Each step waits for a majority of the journal nodes, and briefly for [the others](bugs/a-revocation-waited-for-the-thief.md). | Cross-signing would save a step and spare clients, but the first release's authorities have a path length of 0. |
 | How is one certificate revoked? | The topology holds, for a node, the end of its newest certificate, and earlier ones are refused. It spreads by itself, and needs no record of what was issued. | A list of serial numbers: `renew` overwrites the one that leaked. A revocation list in a file: it must be copied to every node, and whichever is missed stays open. |
 | How does old evidence verify? | Clients keep former public keys | A chain of keys in the file: `verify` must take no key from it |
 

@@ -10,6 +10,4 @@
 
 **Test.** `test_a_booking_is_joined_only_if_its_device_meets_the_needs`, `test_cirq_asks_for_a_device_that_has_its_physical_qubits`.
 
-**Cost and limits.** A run in a booking is shared as the booking is, whatever its `shared_with`.
-
 **Devices that were booked together** still could: the run took the first session that had asked for any. It now asks each which device it has (`test_a_run_takes_the_one_of_several_booked_devices_that_meets_its_needs`).

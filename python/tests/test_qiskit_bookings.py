@@ -58,13 +58,14 @@ def test_a_booking_is_joined_only_if_its_device_meets_the_needs(client):
 @pytest.mark.parametrize(
     ("options", "joins"),
     [
-        ({}, True),
+        ({}, False),
+        ({"readable_by": ["bob"]}, True),
         ({"readable_by": ["bob"], "on_fault": "retry", "retry_unknown": True, "name": "mine"}, True),
         ({"readable_by": ["carol"]}, False),
         ({"readable_by": []}, False),
         ({"shared_with": ["bob"]}, False),
-        ({"retry_unknown": False}, False),
-        ({"on_fault": "abort"}, False),
+        ({"readable_by": ["bob"], "retry_unknown": False}, False),
+        ({"readable_by": ["bob"], "on_fault": "abort"}, False),
     ],
 )
 def test_a_booking_is_joined_only_if_it_has_the_runs_own_options(client, options, joins):

@@ -212,15 +212,23 @@ func (b batches) callAs(ctx context.Context, call *reprisev1.JobCall, sources []
 		return nil, err
 	}
 	if err := g.door.hold(caller, openRequests, 1); err != nil {
-		return nil, err
+		return nil, unexamined(err)
 	}
+	ctx, end := newCall(ctx)
+	defer end(nil)
 	defer func() {
 		g.door.release(caller, openRequests, 1)
 		err = public(ctx, g.explain(err))
 		g.metrics.seconds.WithLabelValues(path.Base(procedure)).Observe(time.Since(began).Seconds())
 		g.metrics.count(procedure, err)
 	}()
-	return b.call(ctx, call, sources)
+	result, err := b.call(ctx, call, sources)
+	if err != nil {
+		return nil, err
+	} else if result.Sent != nil {
+		return result, g.mayAnswer(ctx, result.Sent)
+	}
+	return result, g.mayAnswer(ctx, result.Job)
 }
 
 func procedureOf(call *reprisev1.JobCall) string {

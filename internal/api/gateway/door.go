@@ -5,7 +5,6 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"sync"
@@ -253,11 +252,11 @@ func (d *door) guard(next http.Handler) http.Handler {
 			err = d.hold(caller, openRequests, 1)
 		}
 		if err != nil {
-			refuseHTTP(w, r, err)
+			refuseHTTP(w, r, unexamined(err))
 			return
 		}
 		defer d.release(caller, openRequests, 1)
-		body := &countedBody{ReadCloser: r.Body, door: d, caller: caller}
+		body := &countedBody{body: revocableBody{r.Body, w, r}, door: d, caller: caller}
 		defer func() { d.release(caller, requestBytes, body.held) }()
 		r.Body = body
 		exchange := exchangeOf(r.Context())
@@ -268,18 +267,20 @@ func (d *door) guard(next http.Handler) http.Handler {
 }
 
 type countedBody struct {
-	io.ReadCloser
+	body   revocableBody
 	door   *door
 	caller access.Caller
 	held   int
 }
 
+func (b *countedBody) Close() error { return b.body.Close() }
+
 func (b *countedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
+	n, err := b.body.Read(p)
 	// Connect discards what lies past its limit, so that is not held.
 	if n > 0 && b.held <= MaxRequestBytes {
 		if refusal := b.door.hold(b.caller, requestBytes, n); refusal != nil {
-			return 0, refusal
+			return 0, unexamined(refusal)
 		}
 		b.held += n
 	}

@@ -26,10 +26,12 @@ type effects struct {
 	asking *semaphore.Weighted
 	// coming reports whether the feed of jobs is still on its way to the input's epoch.
 	coming func() bool
+	// saved is the input's epoch. A state from before it may be older than one that the caller has seen at another node.
+	saved model.Epoch
 }
 
 func newEffects() effects {
-	return effects{semaphore.NewWeighted(maxAsking), func() bool { return false }}
+	return effects{semaphore.NewWeighted(maxAsking), func() bool { return false }, 0}
 }
 
 // await returns the first pushed state that shows an input's effect, or the grid's answer if that comes first.
@@ -57,7 +59,7 @@ func (e effects) await(ctx context.Context, pushed <-chan uplink.State, shows fu
 	for {
 		select {
 		case state := <-pushed:
-			if shows(state) {
+			if state.Epoch >= e.saved && shows(state) {
 				return state.Job, nil
 			}
 		case a := <-answered:
@@ -68,5 +70,5 @@ func (e effects) await(ctx context.Context, pushed <-chan uplink.State, shows fu
 
 // effectsOf is for an input that was saved in that epoch.
 func (g *Gateway) effectsOf(saved model.Epoch) effects {
-	return effects{g.effects.asking, func() bool { return g.uplink.Jobs.Awaits(saved, pushWait) }}
+	return effects{g.effects.asking, func() bool { return g.uplink.Jobs.Awaits(saved, pushWait) }, saved}
 }

@@ -46,3 +46,19 @@ func TestAGridThatIsBehindIsAskedLittleAndItsPushStillCounts(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestAPushFromBeforeARequestIsNotItsAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		running, ended := &reprisev1.Job{State: reprisev1.JobState_JOB_STATE_RUNNING}, &reprisev1.Job{State: reprisev1.JobState_JOB_STATE_SUCCEEDED}
+		e, pushed := newEffects(), make(chan uplink.State, 1)
+		e.saved = 9
+		pushed <- uplink.State{Job: running, Epoch: 8}
+		job, err := e.await(t.Context(), pushed, func(uplink.State) bool { return true }, func(context.Context) (*reprisev1.Job, error) { return ended, nil })
+		if job != ended {
+			t.Errorf("a repeat got %v, %v", job, err)
+		}
+		if finishing := (&reprisev1.Job{State: reprisev1.JobState_JOB_STATE_FINISHING}); laterOf(finishing, running) != finishing || laterOf(finishing, ended) != ended {
+			t.Error("a wait goes back, or misses the end")
+		}
+	})
+}

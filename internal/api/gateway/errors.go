@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -55,6 +56,17 @@ func exhausted(wait time.Duration, cause error) *connect.Error {
 	err := connect.NewError(connect.CodeResourceExhausted, cause)
 	err.Meta().Set(RetryHeader, strconv.FormatInt(wait.Milliseconds(), 10))
 	return err
+}
+
+// unexamined marks a refusal by the door that was made with no look for an earlier try, and so does not mean "never accepted".
+func unexamined(refusal error) error {
+	plain, coded := errors.AsType[*connect.Error](refusal)
+	if !coded {
+		return refusal
+	}
+	marked := connect.NewError(plain.Code(), fmt.Errorf("%w. If this is a repeat, its outcome is unknown: an earlier try may have been saved", plain.Unwrap()))
+	maps.Copy(marked.Meta(), plain.Meta())
+	return marked
 }
 
 func operatorOnly(ctx context.Context, action string) error {

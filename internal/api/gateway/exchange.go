@@ -36,7 +36,6 @@ type exchange struct {
 	writingSince atomic.Pointer[time.Time]
 	// admitted and answering belong to the handler.
 	admitted, answering bool
-	reliance            reliance
 
 	// These need the door's lock. Until it is admitted it has a place among the strangers, or counts for its likely caller. bytes of answers are held for the caller.
 	place  *list.Element
@@ -62,7 +61,7 @@ func exchangeOf(ctx context.Context) *exchange {
 func (d *door) receive(next http.Handler, likely func(http.Header) (access.Caller, bool)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		e := &exchange{ResponseWriter: w, door: d}
-		ctx, cancel := context.WithCancelCause(context.WithValue(r.Context(), exchangeKey{}, e))
+		ctx, cancel := newCall(context.WithValue(r.Context(), exchangeKey{}, e))
 		e.request, e.cancel = r, cancel
 		defer e.end()
 		if oldest := e.join(likely); oldest != nil {

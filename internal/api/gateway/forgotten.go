@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -47,7 +46,7 @@ func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inpu
 		if inputs[lane] = withoutRepeats(inputs[lane], doubt, last); len(inputs[lane]) == 0 {
 			delete(inputs, lane)
 		}
-		saved, err = g.offer(access.CallerOf(ctx).User, inputs, left).Wait(ctx)
+		saved, err = g.offer(ctx, inputs, left).Wait(ctx)
 	}
 }
 

@@ -30,6 +30,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 // Config describes a gateway.
@@ -135,9 +136,8 @@ func Start(config Config) *Gateway {
 
 	codecs := newCodecs()
 	options := append(codecs.options(),
-		connect.WithReadMaxBytes(MaxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(throttled), trailing{}, g.metrics, errorCodes{g.explain}, unread{}, shares{g.door}, g.graceChecks()),
-		// Compression would cost more than it saves on a fast network, and hide a request's size from the door.
-		connect.WithCompression("gzip", nil, nil))
+		serving.Options(MaxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(throttled), trailing{}, g.metrics, errorCodes{g.explain},
+			connect.UnaryInterceptorFunc(g.judgeAnswers), unread{}, shares{g.door}, g.graceChecks()))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
 	// The cluster's status is most wanted, and a lost node declared, when there is no majority to confirm a token.
 	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure,

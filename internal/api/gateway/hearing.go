@@ -259,7 +259,7 @@ func (s *search) wroteTo(job uint64) error {
 // Any other answer proves nothing, since the lane may have forgotten the session, or have a new leader.
 func (g *Gateway) probe(ctx context.Context, session uint64, cell model.CellID) error {
 	probe := (&model.Input{Kind: model.KindClient, Cell: cell, Source: session, Seq: 1, Prev: 1, Epoch: 1}).Append(nil)
-	_, err := g.uplink.Offer(map[model.LaneID][]byte{cell.Lane(): probe}).Wait(ctx)
+	_, err := g.uplink.Offer(ctx, map[model.LaneID][]byte{cell.Lane(): probe}).Wait(ctx)
 	return err
 }
 

@@ -96,7 +96,7 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 		select {
 		case state := <-pushed:
 			if state.Job.Revision == job.Revision {
-				job = state.Job
+				job = laterOf(job, state.Job)
 			} else { // It may no longer be shared.
 				job, err = g.job(ctx, r.Msg.Job)
 			}
@@ -114,6 +114,14 @@ func (g *Gateway) GetJob(ctx context.Context, r *connect.Request[reprisev1.GetJo
 	return respond(&reprisev1.GetJobResponse{Job: g.withNotices(ctx, g.showState(ctx, job))}, err)
 }
 
+// laterOf chooses between a job that was read as live and a pushed state of it. This node's feed may be behind the read, so only an end is surely later.
+func laterOf(read, pushed *reprisev1.Job) *reprisev1.Job {
+	if final(pushed) {
+		return pushed
+	}
+	return read
+}
+
 // change applies a control input to a job that the caller controls, and returns the job afterwards.
 func (g *Gateway) change(ctx context.Context, id uint64, control *journalpb.Control) (*reprisev1.Job, error) {
 	if o, err := g.outline(ctx, id); err != nil {
@@ -127,7 +135,7 @@ func (g *Gateway) change(ctx context.Context, id uint64, control *journalpb.Cont
 	if err != nil {
 		return nil, err
 	}
-	return g.effectsOf(saved).await(ctx, pushed, func(s uplink.State) bool { return s.Epoch >= saved },
+	return g.effectsOf(saved).await(ctx, pushed, func(uplink.State) bool { return true },
 		func(ctx context.Context) (*reprisev1.Job, error) { return g.job(ctx, id) })
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 const maxJoinBytes = 1 << 10
@@ -35,7 +36,7 @@ type joins struct {
 // ServeJoins lets the holders of join tokens become nodes with these settings. Call it before Serve.
 func (g *Gateway) ServeJoins(settings string) {
 	path, service := reprisev1connect.NewJoinServiceHandler(&joins{Gateway: g, settings: settings},
-		connect.WithReadMaxBytes(maxJoinBytes), connect.WithInterceptors(errorCodes{g.explain}))
+		serving.Options(maxJoinBytes), connect.WithInterceptors(errorCodes{g.explain}))
 	g.mux.Handle(path, g.Authenticated(service))
 }
 

@@ -28,7 +28,7 @@ const parallelReplyLogs = 4
 
 // ReadReplies streams from the logs what some jobs and their services have replied to some sessions.
 func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.ReadRepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
-	req := r.Msg
+	ctx, req := judgingEachItem(ctx), r.Msg
 	addresses, err := sessionAddresses(ctx, req.Sessions)
 	if err = cmp.Or(err, firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames))); err != nil {
 		return err

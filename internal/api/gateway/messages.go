@@ -55,7 +55,7 @@ func (g *Gateway) Send(ctx context.Context, r *connect.Request[reprisev1.SendReq
 		size += len(m.Payload.GetRaw()) + len(m.Payload.GetJson())
 	}
 	if err := g.door.spend(access.CallerOf(ctx), messages, len(req.Messages), size); err != nil {
-		return nil, err
+		return nil, unexamined(err)
 	}
 	if err := g.awaitEpoch(ctx, req.AfterEpoch, size+len(req.Messages)*packedOverhead); err != nil {
 		return nil, err
@@ -135,6 +135,8 @@ func (g *Gateway) knownOutlines(ctx context.Context, messages []*reprisev1.Clien
 		if _, seen := jobs[m.Job]; !seen {
 			if jobs[m.Job] = g.known.get(caller, m.Job); !jobs[m.Job].takesFrom(caller) {
 				unknown = append(unknown, m.Job)
+			} else {
+				g.endIfUnshared(ctx, m.Job, jobs[m.Job].owner)
 			}
 		}
 	}
@@ -172,13 +174,17 @@ func (g *Gateway) lookUp(ctx context.Context, unknown []uint64, jobs map[uint64]
 
 // outlines looks jobs up side by side. One whose error is harmless is left nil.
 func (g *Gateway) outlines(ctx context.Context, ids []uint64, harmless func(error) bool) ([]*outline, error) {
+	return lookUpAll(ctx, ids, g.knownOutline, harmless)
+}
+
+func lookUpAll(ctx context.Context, ids []uint64, find func(context.Context, uint64) (*outline, error), harmless func(error) bool) ([]*outline, error) {
 	found := make([]*outline, len(ids))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(parallelLookups)
 	for i, id := range ids {
 		lookups.Go(func() (err error) {
 			if err = ctx.Err(); err == nil {
-				found[i], err = g.knownOutline(ctx, id)
+				found[i], err = find(ctx, id)
 			}
 			if harmless(err) {
 				return nil

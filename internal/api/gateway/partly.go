@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
@@ -34,8 +36,8 @@ type leftovers struct {
 func (l *leftovers) sparesLanes() bool { return l.partly == reprisev1.SendRequest_PARTLY_FOR_LANES_TOO }
 
 // offer leaves out the lanes that the request need not wait for.
-func (g *Gateway) offer(sender string, inputs map[model.LaneID][]byte, left *leftovers) *uplink.Saving {
-	terms := uplink.Terms{Sender: sender, Judge: func(lane model.LaneID, err error) error {
+func (g *Gateway) offer(ctx context.Context, inputs map[model.LaneID][]byte, left *leftovers) *uplink.Saving {
+	terms := uplink.Terms{Sender: access.CallerOf(ctx).User, Judge: func(lane model.LaneID, err error) error {
 		if errors.Is(err, producer.ErrNoMajority) {
 			g.door.down[lane].Store(int64(g.uplink.Uptime() + downFor))
 		} else if g.door.down[lane].Load() != 0 {
@@ -52,7 +54,7 @@ func (g *Gateway) offer(sender string, inputs map[model.LaneID][]byte, left *lef
 			}
 		}
 	}
-	return g.uplink.OfferOn(terms, inputs)
+	return g.uplink.OfferOn(ctx, terms, inputs)
 }
 
 // excuse returns a lane's error, unless the request can do without the messages that it concerns.

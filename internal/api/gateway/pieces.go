@@ -51,7 +51,7 @@ func (g *Gateway) saveBut(ctx context.Context, all pieces, left *leftovers) (sav
 			continue
 		}
 		g.door.order.await(ctx, p.spans)
-		saving := g.offer(access.CallerOf(ctx).User, p.inputs, left)
+		saving := g.offer(ctx, p.inputs, left)
 		g.door.order.note(p.spans)
 		more, err := g.saveRecalling(ctx, saving, p.inputs, left)
 		if err != nil {

@@ -51,7 +51,7 @@ func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reader.Go(func() {
 		defer cancel()
 		// Requests are counted one by one, since the body has no end.
-		for body := bufio.NewReader(r.Body.(*countedBody).ReadCloser); p.take(body, codec, calls, told) == nil; {
+		for body := bufio.NewReader(r.Body.(*countedBody).body.ReadCloser); p.take(body, codec, calls, told) == nil; {
 			if wait := p.g.door.refusedFor(access.CallerOf(ctx)); wait > 0 {
 				history.Sleep(ctx, wait)
 			}

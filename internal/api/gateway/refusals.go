@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
@@ -69,16 +72,23 @@ func (d *door) heedForMessages(caller access.Caller, err error) error {
 }
 
 // unlessAccepted returns a refusal, or if it is that of a repeat, the job that the first attempt got. The refusals of a flood share their questions.
-func (g *Gateway) unlessAccepted(ctx context.Context, submit *journalpb.Submit, refusal error) (*reprisev1.Job, error) {
+// A refusal says that the submission was never accepted, so it needs a look-up that has succeeded.
+func (g *Gateway) unlessAccepted(ctx context.Context, submit *journalpb.Submit, refusal error) (job *reprisev1.Job, err error) {
+	mayHaveJob := true
 	if g.Rules().FindsManyRequests() {
-		if found, _ := g.lookUps.grid.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId}); found.job == nil {
-			return nil, refusal
-		}
+		var found lookedUp
+		found, err = g.lookUps.grid.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
+		mayHaveJob, err = found.job != nil, cmp.Or(err, found.err)
 	}
-	if job, _ := g.admitted(ctx, submit); job != nil { // Otherwise the refusal is the better error.
-		return job, nil
+	if mayHaveJob && err == nil {
+		job, err = g.admitted(ctx, submit)
 	}
-	return nil, refusal
+	if err != nil {
+		return nil, refuse(connect.CodeUnavailable, "this node cannot tell whether request_id %q has a job already; retry the same request: %v", submit.RequestId, err)
+	} else if job == nil {
+		return nil, refusal
+	}
+	return job, nil
 }
 
 func (g *Gateway) findInGrid(ctx context.Context, calls []*gather.Call[*journalpb.RequestName, lookedUp]) {

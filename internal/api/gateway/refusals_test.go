@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
@@ -75,5 +77,23 @@ func TestOnlyASubmissionThatWasNeverAcceptedIsRefused(t *testing.T) {
 		if _, err := attempt(&reprisev1.SubmitRequest{RequestId: "second", Source: "def ("}); hintOf(err) == 0 {
 			t.Errorf("at %s a new one got %v", endpoint, err)
 		}
+	}
+}
+
+func TestARefusalNeedsALookUpThatSucceeded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	g := c.gateways[0]
+	c.isolated.Store(uint32(g.node.ID()))
+	_, err := g.unlessAccepted(t.Context(), &journalpb.Submit{Owner: "ada", RequestId: "first"}, overloaded(busyHint, producer.ErrBusy))
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a node that is cut off says %v", err)
+	}
+}
+
+func TestMessagesThatAreRefusedUnreadMayHaveBeenSaved(t *testing.T) {
+	err := unexamined(overloaded(time.Second, producer.ErrBusy))
+	if hintOf(err) < time.Second || !strings.Contains(err.Error(), "outcome is unknown") {
+		t.Errorf("got %v, with a wait of %v", err, hintOf(err))
 	}
 }

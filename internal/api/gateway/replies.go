@@ -28,7 +28,7 @@ const (
 // Replies streams the replies that a session hears, from a cursor on. What the tail lacks when the stream opens comes from the logs.
 // If it lacks any later, the stream ends, since only the client knows which jobs it has written to by then.
 func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.RepliesRequest], stream *connect.ServerStream[reprisev1.RepliesResponse]) error {
-	req := r.Msg
+	ctx, req := judgingEachItem(ctx), r.Msg
 	addresses, err := sessionAddresses(ctx, append([]string{req.Session}, req.OtherSessions...))
 	if err != nil {
 		return err

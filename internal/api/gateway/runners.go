@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -57,7 +58,7 @@ type runnerKey struct{}
 
 func (g *Gateway) serveRunners() {
 	g.tokens.AcceptJobs(func(ctx context.Context) (*journalpb.Placements, error) { return g.placements(ctx, 0) })
-	polls := connect.NewUnaryHandler(RunnerPath, g.answerRunner, connect.WithReadMaxBytes(maxPollBytes))
+	polls := connect.NewUnaryHandler(RunnerPath, g.answerRunner, serving.Options(maxPollBytes))
 	g.mux.HandleFunc(RunnerPath, func(w http.ResponseWriter, r *http.Request) {
 		peer, err := pki.Peer(r.TLS)
 		if err != nil || peer.Node.Role() != model.Runner || !g.node.Credentials().Trusts(r.TLS) || g.removed != nil && g.removed(peer.Node) {

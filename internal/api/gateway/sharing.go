@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -106,46 +105,102 @@ func (g *Gateway) projects(ctx context.Context) ([]string, error) {
 	return answer.GetProjects(), err
 }
 
-// manyJobs are the calls that serve any number of jobs for as long as they are open, and so decide for each item.
-var manyJobs = []string{"Replies", "ReadReplies", "WatchJobs", "ChangeJobs", path.Base(PipePath)}
-
-// reliance has the jobs of others that a request has been let in to.
+// reliance has the jobs of others that a call has been let in to, and ends the call once its caller may no longer see one.
 type reliance struct {
+	call context.Context
+	end  context.CancelCauseFunc
 	mu   sync.Mutex
 	jobs map[uint64]bool
 }
 
-// relyOn lets a request in to a job. It logs that if the job is another's, and has the request ended once its caller may no longer see it.
+type relianceKey struct{}
+
+// newCall begins a request, or one call of a batch.
+func newCall(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	r := new(reliance)
+	r.call, r.end = context.WithCancelCause(context.WithValue(ctx, relianceKey{}, r))
+	return r.call, r.end
+}
+
+// judgingEachItem is for a stream that serves any number of jobs, and so outlasts the sharing of one. It must judge each item as that leaves.
+func judgingEachItem(ctx context.Context) context.Context {
+	return context.WithValue(ctx, relianceKey{}, nil)
+}
+
+// relyOn lets a call in to a job, and logs that if the job is another's.
 func (g *Gateway) relyOn(ctx context.Context, id uint64, owner string) {
 	noteRead(ctx, id, owner)
-	caller, e := access.CallerOf(ctx), exchangeOf(ctx)
-	if caller.Operator || caller.User == owner || e == nil || slices.Contains(manyJobs, path.Base(e.request.URL.Path)) {
+	g.endIfUnshared(ctx, id, owner)
+}
+
+// endIfUnshared has a call ended once its caller may no longer see a job.
+func (g *Gateway) endIfUnshared(ctx context.Context, id uint64, owner string) {
+	if caller := access.CallerOf(ctx); caller.Operator || caller.User == owner {
 		return
 	}
-	r := &e.reliance
+	r, _ := ctx.Value(relianceKey{}).(*reliance)
+	if r == nil {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.jobs == nil {
 		r.jobs = map[uint64]bool{}
-		timer := time.AfterFunc(sharingLease, func() { g.recheck(context.WithoutCancel(ctx), e) })
-		context.AfterFunc(e.request.Context(), func() { timer.Stop() })
+		timer := time.AfterFunc(sharingLease, func() { g.recheck(context.WithoutCancel(ctx), r) })
+		context.AfterFunc(r.call, func() { timer.Stop() })
 	}
 	r.jobs[id] = true
 }
 
 // recheck passes over a failure to ask, since a node that cannot reach the grid ends all requests when their tokens lapse.
-func (g *Gateway) recheck(ctx context.Context, e *exchange) {
+func (g *Gateway) recheck(ctx context.Context, r *reliance) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	defer context.AfterFunc(e.request.Context(), stop)()
-	for r := &e.reliance; ctx.Err() == nil; history.Sleep(ctx, sharingLease) {
-		r.mu.Lock()
-		ids := slices.Collect(maps.Keys(r.jobs))
-		r.mu.Unlock()
-		if _, err := g.outlines(ctx, ids, func(err error) bool { return connect.CodeOf(err) != connect.CodeNotFound }); err != nil {
-			e.cancel(errUnshared)
+	defer context.AfterFunc(r.call, stop)()
+	for ; ctx.Err() == nil; history.Sleep(ctx, sharingLease) {
+		if !g.stillShared(ctx, r) {
 			return
 		}
+	}
+}
+
+// stillShared ends the call if it reports false.
+func (g *Gateway) stillShared(ctx context.Context, r *reliance) bool {
+	r.mu.Lock()
+	ids := slices.Collect(maps.Keys(r.jobs))
+	r.mu.Unlock()
+	if len(ids) == 0 {
+		return true
+	}
+	_, err := g.outlines(ctx, ids, func(err error) bool { return connect.CodeOf(err) != connect.CodeNotFound })
+	if err != nil {
+		r.end(errUnshared)
+	}
+	return err == nil
+}
+
+// mayAnswer judges a call's one answer by the sharing that is in force as it leaves.
+func (g *Gateway) mayAnswer(ctx context.Context, answer any) error {
+	r, _ := ctx.Value(relianceKey{}).(*reliance)
+	sent, isSend := answer.(*reprisev1.SendResponse)
+	if r == nil || isSend && len(sent.Replies) == 0 || g.stillShared(ctx, r) {
+		return nil
+	} else if isSend {
+		return afterOffer(errUnshared)
+	}
+	return errUnshared
+}
+
+// judgeAnswers applies mayAnswer to the calls that come alone.
+func (g *Gateway) judgeAnswers(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, req)
+		if err != nil {
+			return nil, err
+		} else if err := g.mayAnswer(ctx, response.Any()); err != nil {
+			return nil, err
+		}
+		return response, nil
 	}
 }
 

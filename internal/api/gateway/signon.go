@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 const (
@@ -35,7 +36,7 @@ func (g *Gateway) ServeLogins(provider *signon.Provider) {
 	l := logins{g, provider}
 	g.logins = l
 	g.mux.Handle(reprisev1connect.NewSignOnServiceHandler(l,
-		connect.WithReadMaxBytes(maxLoginBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain})))
+		serving.Options(maxLoginBytes), connect.WithInterceptors(trailing{}, g.metrics, errorCodes{g.explain})))
 	if provider != nil {
 		g.tokens.RenewBy(l.renew)
 	}

@@ -69,7 +69,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	}
 	var job *reprisev1.Job
 	if refusal != nil { // Nothing more is spent on it, unless it is a repeat.
-		if job, err = g.earlierJob(ctx, submit, newSince); job == nil {
+		if job, err = g.earlierJob(ctx, submit, newSince); job == nil && err == nil {
 			job, err = g.unlessAccepted(ctx, submit, refusal)
 		}
 		if err != nil {
@@ -89,7 +89,9 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		job, err = g.earlierJob(ctx, submit, newSince)
 	}
 	if job == nil && err == nil {
-		err = cmp.Or(unusable, g.logins.checkSubmission(ctx, req.Spec))
+		if refusal := cmp.Or(unusable, g.logins.checkSubmission(ctx, req.Spec)); refusal != nil {
+			job, err = g.unlessAccepted(ctx, submit, refusal)
+		}
 	}
 	if job == nil && err == nil {
 		job, err = g.admitOnce(ctx, submit, p)

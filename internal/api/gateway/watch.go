@@ -23,7 +23,7 @@ type jobStream = connect.ServerStream[reprisev1.WatchJobsResponse]
 
 // WatchJobs streams the caller's jobs as they change.
 func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.WatchJobsRequest], stream *jobStream) error {
-	caller := access.CallerOf(ctx)
+	ctx, caller := judgingEachItem(ctx), access.CallerOf(ctx)
 	if err := g.door.hold(caller, openWatches, 1); err != nil {
 		return err
 	}
@@ -67,23 +67,58 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 }
 
 // visibleIn returns the caller's part of each update, so that a watcher which stops reading keeps no more than that.
-func (g *Gateway) visibleIn(ctx context.Context, updates []*meshpb.GridUpdate) (parts []*meshpb.GridUpdate, _ error) {
+// The updates reach to the present. A state counts only if the caller had a right to it then, and has one to its job now.
+func (g *Gateway) visibleIn(ctx context.Context, updates []*meshpb.GridUpdate) ([]*meshpb.GridUpdate, error) {
 	routing := context.WithValue(ctx, routingKey{}, true) // An owner is told of the repetition as of any other change.
-	for _, update := range updates {
+	caller, parts := access.CallerOf(ctx), make([]*meshpb.GridUpdate, len(updates))
+	// shared has the right that each job's latest state gives. changed has those whose sharing may since have changed with no state to show it.
+	shared, changed := map[uint64]bool{}, map[uint64]bool{}
+	var unsure []uint64
+	for i, update := range slices.Backward(updates) {
 		part := &meshpb.GridUpdate{Epoch: update.Epoch, Amended: update.Amended}
+		for _, id := range update.Amended {
+			changed[id] = true
+		}
 		for _, job := range update.Jobs {
 			right, err := g.rightTo(ctx, &outline{owner: job.Owner, sharedWith: job.Spec.GetSharedWith(), readableBy: job.Spec.GetReadableBy()})
 			if err != nil {
 				return nil, err
-			} else if right > noRight && g.known.doubts.present.Load().bars(routing, job) {
+			} else if _, later := shared[job.Id]; !later && job.Revision > 0 {
+				shared[job.Id] = right > noRight
+			}
+			if still, amended := shared[job.Id]; right == noRight || amended && !still {
+				continue
+			} else if g.known.doubts.present.Load().bars(routing, job) {
 				return nil, connect.NewError(connect.CodeUnavailable, errInDoubt)
-			} else if right > noRight {
-				part.Jobs = append(part.Jobs, job)
+			}
+			part.Jobs = append(part.Jobs, job)
+		}
+		for _, job := range part.Jobs {
+			still, amended := shared[job.Parent]
+			if !caller.Operator && job.Owner != caller.User && (changed[job.Id] || changed[job.Parent] || amended && !still) {
+				unsure = append(unsure, job.Id)
 			}
 		}
-		parts = append(parts, part)
+		parts[i] = part
 	}
-	return parts, nil
+	return parts, g.dropUnshared(ctx, parts, unsure)
+}
+
+// dropUnshared looks some jobs up, and leaves out the states of those that the caller may not see.
+func (g *Gateway) dropUnshared(ctx context.Context, updates []*meshpb.GridUpdate, ids []uint64) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	found, err := lookUpAll(ctx, ids, g.freshOutline, func(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound })
+	for _, update := range updates {
+		update.Jobs = slices.DeleteFunc(update.Jobs, func(job *reprisev1.Job) bool {
+			at, asked := slices.BinarySearch(ids, job.Id)
+			return asked && found[at] == nil
+		})
+	}
+	return err
 }
 
 // dropSuperseded leaves each job only the last of its states through an epoch.

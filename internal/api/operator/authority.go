@@ -12,20 +12,43 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
-// AwaitAuthority waits until every node that is up trusts an authority, and with issued, shows only certificates of it.
-func (c Cluster) AwaitAuthority(ctx context.Context, name string, issued bool) error {
-	return c.Until(ctx, func() (string, error) {
+// AwaitAuthority waits until the nodes that are up trust an authority, and with issued, show only certificates of it.
+// Whoever has stolen a key can say for ever that its node lacks them. So once patience has run out, only a majority of the
+// journal nodes, which do the refusing, must be ready. It returns what the other nodes lack.
+func (c Cluster) AwaitAuthority(ctx context.Context, name string, issued bool, patience time.Duration) (behind []string, err error) {
+	giveUp := time.Now().Add(patience)
+	err = c.Until(ctx, func() (string, error) {
 		status, err := c.Status(ctx)
-		var behind []string
-		for _, node := range status.GetNodes() {
-			if lacks := lacking(node, name, issued); node.Up && lacks != "" {
-				behind = append(behind, fmt.Sprintf("%s %s", node.Node, lacks))
-			}
+		var enough bool
+		if behind, enough = behindAuthority(status, name, issued); enough && !time.Now().Before(giveUp) {
+			return "", err
 		}
 		return strings.Join(behind, "\n"), err
 	})
+	return behind, err
+}
+
+// behindAuthority says what the nodes that are up lack, and whether most of those that are journal nodes lack nothing.
+func behindAuthority(status *reprisev1.GetClusterResponse, name string, issued bool) (behind []string, enough bool) {
+	journals, ready := 0, 0
+	for _, node := range status.GetNodes() {
+		if !node.Up {
+			continue
+		}
+		id, _ := model.ParseNode(node.Node)
+		if id.Role() == model.Journal {
+			journals++
+		}
+		if lacks := lacking(node, name, issued); lacks != "" {
+			behind = append(behind, node.Node+" "+lacks)
+		} else if id.Role() == model.Journal {
+			ready++
+		}
+	}
+	return behind, 2*ready > journals
 }
 
 func lacking(node *reprisev1.NodeStatus, authority string, issued bool) string {
@@ -62,22 +85,22 @@ func (c Cluster) RenewKeys(ctx context.Context, next map[string][]byte) error {
 	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_RenewKeys{RenewKeys: &reprisev1.RenewKeys{NextKeys: next}}})
 }
 
-// Revoke refuses a node's certificates that end before its new one. With patience, it first waits until the node shows that one, or is down.
+// Revoke refuses a node's certificates that end before its new one. It does so first, since the node's status is written by whoever has its key.
+// With patience, it then waits until the node shows the new one or is down, which takes seconds at most.
 func (c Cluster) Revoke(ctx context.Context, node string, ends time.Time, patient bool) error {
-	err := c.Until(ctx, func() (string, error) {
+	revoke := &reprisev1.RevokeCertificates{Node: node, EndingBefore: timestamppb.New(ends)}
+	if err := c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Revoke{Revoke: revoke}}); err != nil || !patient {
+		return err
+	}
+	return c.Until(ctx, func() (string, error) {
 		status, err := c.Status(ctx)
-		if patient && slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool {
+		if slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool {
 			return n.Node == node && n.Up && n.CertificateEndsAt.AsTime().Before(ends)
 		}) {
-			return node + " still shows its old certificate; copy its new files to it", err
+			return "the old key of " + node + " is refused, and the status has yet to show that", err
 		}
 		return "", err
 	})
-	if err != nil {
-		return err
-	}
-	revoke := &reprisev1.RevokeCertificates{Node: node, EndingBefore: timestamppb.New(ends)}
-	return c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Revoke{Revoke: revoke}})
 }
 
 // addReplacedKeys adds the problem that only the operator's file can show: no node hears of a new key until it is copied.

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -62,5 +63,25 @@ func TestARemovalDoesNotWaitForABalanceThatCannotBeMade(t *testing.T) {
 	must(err)
 	if slices.ContainsFunc(status.Nodes, func(node *reprisev1.NodeStatus) bool { return node.Node == spare.String() }) {
 		t.Errorf("%s is still a member", spare)
+	}
+}
+
+func TestAKeyThatIsInUseIsRevoked(t *testing.T) {
+	c := nodetest.New(t, local.Shape{Journals: 1, Lanes: 1, Workers: 3})
+	c.Start(c.Nodes()...)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster, thief := operator.Cluster{API: c.Client}, model.NodeOf(model.Worker, 3)
+	key, err := c.NodeCredentials(thief)
+	if err = cmp.Or(err, cluster.AwaitHealthy(ctx)); err != nil {
+		t.Fatal(err)
+	}
+	// The node never gets a new key, and would go on reporting its old one.
+	if err := cluster.Revoke(ctx, thief.String(), key.Summary().Ends.Add(time.Second), true); err != nil {
+		t.Fatal(err)
+	}
+	status, err := cluster.Status(ctx)
+	if err != nil || slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == thief.String() && n.Up }) {
+		t.Errorf("the status is %v, %v", status, err)
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 // maxRequestBytes is far more than any request of the page.
@@ -98,7 +99,7 @@ func NewProxy(api *client.Client, port int, used func()) *Proxy {
 		p.routes.Handle("POST "+procedure, p.inSession(http.MaxBytesHandler(forward, maxRequestBytes)))
 	}
 	const status = reprisev1connect.RepriseServiceGetClusterProcedure // which may take the answers of several nodes
-	p.routes.Handle("POST "+status, p.inSession(connect.NewUnaryHandlerSimple(status, surveyor(api), connect.WithReadMaxBytes(maxRequestBytes))))
+	p.routes.Handle("POST "+status, p.inSession(connect.NewUnaryHandlerSimple(status, surveyor(api), serving.Options(maxRequestBytes))))
 	p.routes.HandleFunc("POST /session", p.openSession)
 	p.routes.Handle("POST /session/end", p.inSession(http.HandlerFunc(p.endSession)))
 	p.routes.Handle("/", Page())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -113,14 +114,13 @@ func newRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke NODE",
 		Short: "Give a node a new key, and refuse all its earlier certificates",
-		Long: "Give a node a new key and certificate, wait until it shows them, and have the cluster refuse its earlier ones.\n" +
-			"The node keeps its name and its work. Clients know nothing of this: if the key of an API port has leaked, replace the authority.",
+		Long: "Give a node a new key and certificate, and have the cluster refuse its earlier ones at once. The node, and any standby of it,\n" +
+			"is cut off until it has the new files. It keeps its name. Clients know nothing of this: if the key of an API port has leaked,\n" +
+			"replace the authority.",
 		Example: "  reprise cluster revoke agent-2",
 		Args:    cobra.ExactArgs(1),
 	}
-	// Shuts a leaked key out sooner. Off, as the node is cut off until it has its new files: set it when the key is in use by others, or
-	// the node is down. Gain not measured (journal/credentials.md).
-	noWait := command.Flags().Bool("no-wait", false, "refuse them at once, which cuts the node off until it has its new files")
+	noWait := command.Flags().Bool("no-wait", false, "return once they are refused, even if the status still shows the node with one")
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
 		id, err := f.member(args[0])
 		if err == nil {
@@ -135,10 +135,13 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		f.note("%s", f.handOut(id.String()+" has a new key.", "its files to it"+whichFiles))
+		f.note("%s", f.handOut(id.String()+" has a new key, and is cut off until it has read it.", "its files to it and to any standby"+whichFiles))
 		return fmt.Sprintf("The earlier certificates of %s are refused.", id), f.live.Revoke(ctx, id.String(), renewed.Summary().Ends, !*noWait)
 	})
 }
+
+// authorityPatience is ample for a node to read files that have been copied to it.
+const authorityPatience = 10 * time.Second
 
 func newReplaceAuthorityCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -148,7 +151,8 @@ func newReplaceAuthorityCommand() *cobra.Command {
 			"  1. A new authority is trusted beside the old. Every client needs the new configuration before the next step.\n" +
 			"  2. The new authority issues every certificate.\n" +
 			"  3. The old authority, and all that it issued, is refused.\n\n" +
-			"Each step first waits until the nodes that are up have taken the one before.",
+			"Each step first waits until most journal nodes have taken the one before. Other nodes get ten seconds, and are then named:\n" +
+			"they are cut off until they have their new files, and so is whoever has stolen their keys.",
 		Args: cobra.NoArgs,
 	}
 	// Lets a step be taken with no node up. Off, as a node that lacks the step before would be cut off: set it when the cluster is down.
@@ -157,7 +161,10 @@ func newReplaceAuthorityCommand() *cobra.Command {
 	return withFolder(command, func(ctx context.Context, f folder, _ []string) (string, error) {
 		step, name, err := f.NextAuthorityStep()
 		if err == nil && step != config.TrustNew && !*noWait {
-			err = f.live.AwaitAuthority(ctx, name, step == config.DistrustOld)
+			var behind []string
+			if behind, err = f.live.AwaitAuthority(ctx, name, step == config.DistrustOld, authorityPatience); err == nil && len(behind) > 0 {
+				f.note("This step cuts these nodes off until they have their new files:\n%s", strings.Join(behind, "\n"))
+			}
 		}
 		if err == nil {
 			err = f.TakeAuthorityStep(step)

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 const (
@@ -56,8 +57,7 @@ func skipping(skip uint64, emit Emit) Emit {
 // where only operators and journal nodes can reach it.
 func NewHandler(node Node) (path string, handler http.Handler) {
 	// Inputs hardly compress, and gzip would cost more than all the rest of a read.
-	return historypbconnect.NewHistoryServiceHandler(service{node},
-		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxRequestBytes))
+	return historypbconnect.NewHistoryServiceHandler(service{node}, serving.Options(maxRequestBytes))
 }
 
 type service struct{ node Node }

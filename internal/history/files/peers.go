@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 const (
@@ -45,7 +46,7 @@ func (s *Store) Handler() (path string, _ http.Handler) {
 }
 
 func serve[Req, Res any](routes *http.ServeMux, name string, answer func(context.Context, *Req) (*Res, error)) {
-	routes.Handle(peerPath+name, connect.NewUnaryHandlerSimple(peerPath+name, answer))
+	routes.Handle(peerPath+name, connect.NewUnaryHandlerSimple(peerPath+name, answer, serving.Options(serving.Unbounded)))
 }
 
 // ask has a node answer a request, as here does on this one.

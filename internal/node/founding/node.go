@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/server"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 const (
@@ -93,7 +94,7 @@ func (n *Node) save(file *journalpb.Founding) error {
 
 // Handler serves the holder of the right, beside a running journal. It needs no token.
 func (n *Node) Handler(journal *server.Node) (string, http.Handler) {
-	return journalpbconnect.NewFoundingServiceHandler(service{n, journal}, connect.WithReadMaxBytes(maxRequestBytes))
+	return journalpbconnect.NewFoundingServiceHandler(service{n, journal}, serving.Options(maxRequestBytes))
 }
 
 type service struct {

@@ -86,11 +86,9 @@ class OwnBookings(PerProcess):
 
 
 def _has_options(spec: Json, args: Json, options: Mapping[str, Any]) -> bool:
-    """A run in a booking is part of that job, so the job must have what the run states."""
+    """A run in a booking is part of that job, so the job must have what the run states, and no other readers."""
     readers = {"shared_with": "sharedWith", "readable_by": "readableBy"}
-    if readers.keys() & options.keys() and any(
-        set(options.get(name) or ()) != set(spec.get(field, ())) for name, field in readers.items()
-    ):
+    if any(set(options.get(name) or ()) != set(spec.get(field, ())) for name, field in readers.items()):
         return False
     awaited = spec.get("after", ()) if options.get("after_any") or not spec.get("afterAny") else ()
     if not set(ids_of(options.get("after") or ())) <= set(map(int, awaited)):

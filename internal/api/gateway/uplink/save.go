@@ -46,13 +46,19 @@ func (s *Saved) Add(more Saved) {
 	*s = Saved{min(cmp.Or(s.First, more.First), more.First), max(s.Last, more.Last), s.Repeated || more.Repeated}
 }
 
-// Offer sends packed inputs to their lanes, behind those of every earlier call. Wait must follow.
-func (u *Uplink) Offer(inputs map[model.LaneID][]byte) *Saving { return u.OfferOn(Terms{}, inputs) }
+// Offer sends packed inputs to their lanes, behind those of every earlier call. Wait must follow, with the same context.
+// A request's context ends with its caller's access, so nothing is sent, or sent again, once it has.
+func (u *Uplink) Offer(ctx context.Context, inputs map[model.LaneID][]byte) *Saving {
+	return u.OfferOn(ctx, Terms{}, inputs)
+}
 
 // OfferOn is Offer on other terms.
-func (u *Uplink) OfferOn(terms Terms, inputs map[model.LaneID][]byte) *Saving {
+func (u *Uplink) OfferOn(ctx context.Context, terms Terms, inputs map[model.LaneID][]byte) *Saving {
 	s := &Saving{node: u.node, results: make(chan result, len(inputs)), judge: terms.Judge}
-	wanted := func() bool { return !s.unwanted.Load() }
+	if ctx.Err() != nil {
+		return s
+	}
+	wanted := func() bool { return !s.unwanted.Load() && ctx.Err() == nil }
 	for lane, packed := range inputs {
 		request := &producer.Request{Lane: lane, Inputs: packed, Wanted: wanted, Sender: terms.Sender, Longest: terms.Longest}
 		request.Done = func(epoch model.Epoch, err error) {
@@ -96,8 +102,5 @@ func (s *Saving) Wait(ctx context.Context) (all Saved, _ error) {
 
 // SaveControls is Offer and Wait for the control lane.
 func (u *Uplink) SaveControls(ctx context.Context, packed []byte) (Saved, error) {
-	if err := ctx.Err(); err != nil {
-		return Saved{}, err
-	}
-	return u.Offer(map[model.LaneID][]byte{model.ControlLane: packed}).Wait(ctx)
+	return u.Offer(ctx, map[model.LaneID][]byte{model.ControlLane: packed}).Wait(ctx)
 }

@@ -14,11 +14,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
 
 // Handler returns the RecoveryService. It checks no credentials: mount it where only operators and journal nodes can reach it.
 func (r *Recovery) Handler() (path string, handler http.Handler) {
-	return historypbconnect.NewRecoveryServiceHandler(service{r})
+	return historypbconnect.NewRecoveryServiceHandler(service{r}, serving.Options(serving.Unbounded))
 }
 
 // Service returns the same for callers in this process.

@@ -141,6 +141,10 @@ func TestAWatchFromThePastGoesByThePresentSharing(t *testing.T) {
 	c := startCluster(t)
 	ada, _ := c.researcher("ada")
 	bob, _ := c.researcher("bob")
+	// A feed that begins later would have the watch read the present instead.
+	for _, g := range c.gateways {
+		eventually(t, "the feed", func() bool { return g.uplink.Jobs.Epoch() > 0 })
+	}
 	before := submit(t, ada, echoProgram).StartEpoch
 	shared := func(source string) uint64 {
 		return must(ada.Submit(t.Context(), &reprisev1.SubmitRequest{Source: source, Spec: &reprisev1.JobSpec{ReadableBy: []string{"bob"}}})).Id

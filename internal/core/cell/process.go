@@ -66,6 +66,8 @@ type process struct {
 	supervisor int      // 0 is the job
 	recipe     vm.Value // of a supervised process: its function and arguments, untouched
 	atExit     vm.Value
+	// lastCallBytes is the price of the last call that it took, in a public service.
+	lastCallBytes int64
 }
 
 func (p *process) count(census *vm.Census) {

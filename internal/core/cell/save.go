@@ -316,7 +316,9 @@ func (c *Cell) walkProcess(k *codec, p *process) {
 	k.name(&p.name)
 	k.flags(&p.watched)
 	k.thread(&p.thread)
-	k.values(&p.answer, &p.recipe, &p.atExit)
+	if k.values(&p.answer, &p.recipe, &p.atExit); c.public && c.m.Rules().UndoesCallsOfLargeProcesses() {
+		bounded(k, &p.lastCallBytes, 0, MaxMemoryMiB<<20)
+	}
 	c.walkTimer(k, p)
 	optional(k, &p.handed, func(m *message) { m.walk(k) })
 

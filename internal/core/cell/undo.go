@@ -43,11 +43,16 @@ func (c *Cell) mayUndo(m *message) bool {
 // prepareUndo comes before a process wakes with a call.
 func (c *Cell) prepareUndo(p *process, m *message) {
 	most, exposed := undoPerByte*m.size, c.public && !c.wouldRestart(p)
+	paidFor := int64(publicUndoBytes)
+	if c.public && c.m.Rules().UndoesCallsOfLargeProcesses() {
+		// Its variables may still hold the last call, whose size a stranger chose.
+		most, paidFor, p.lastCallBytes = most+undoPerByte*p.lastCallBytes, c.memoryMiB<<20, m.size
+	}
 	switch {
 	case c.argsJSON != "": // The top level can change the globals too.
 	case exposed && c.copiesPaidAt < c.now+burst:
 		before := c.spent()
-		c.copyForUndo(p, m.origin, max(most, publicUndoBytes))
+		c.copyForUndo(p, m.origin, max(most, paidFor))
 		c.copyPrice = model.Time((c.spent() - before) * undoFuelOf * 1000 / c.millicores)
 		c.oweCopy()
 	case exposed:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Its state lies in a closure, an alias and a loop over a dict. A large call's step changes that, and spans epochs before it fails.
@@ -95,12 +94,31 @@ func TestAFailedCallEndsNoServiceThatAllowsOthers(t *testing.T) {
 }
 
 func TestAFailedCallEndsNoServiceThatHoldsMegabytes(t *testing.T) {
-	knownbug.Fails(t, "the service has failed")
 	l := newLane(t)
 	l.mark(0)
 	l.decide(job1, startOf(t, fmt.Sprintf(fussyService, 30_000, "return serve(ballast)"), &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
 	if resultAfterCalls(l, 10, "1") == "" {
 		t.Error("the service has failed")
+	}
+}
+
+// Large calls use up this service's share for copies, and the last stays in the process's variables.
+func TestACallerCannotMakeAServiceTooLargeToUndo(t *testing.T) {
+	const counting = "def main(args):\n    count, m = 0, recv(kind = 'call')\n    while m:\n        count, last = count + 1, m.value\n        reply(m.origin, len(last))\n" +
+		"        m = recv(timeout = 3, kind = 'call')\n    return count\n"
+	for _, restores := range []bool{false, true} {
+		l := newLane(t)
+		l.checkpoint = restores
+		l.mark(0)
+		l.decide(job1, startOf(t, counting, &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}, Millicores: 5}))
+		l.mark(time.Second)
+		calls(30, "[[i] for i in range(3000)]")(l)
+		l.run()
+		l.mark(time.Millisecond)
+		calls(1, "1")(l)
+		if got := resultAfterCalls(l, 30); got != "30" {
+			t.Errorf("with restores %t, the service gives %q", restores, got)
+		}
 	}
 }
 

@@ -130,6 +130,8 @@ type Containment struct {
 	Changed []Change
 	// Actual and Imagined hold those jobs as they were at the last epoch, with the fault and without it.
 	Actual, Imagined map[model.JobID]*reprisev1.Job
+	// guessed has those whose imagined end is only an effect of keeping the real inputs.
+	guessed map[model.JobID]bool
 }
 
 // Change is a job that would have run differently.

@@ -23,6 +23,7 @@ type judge struct {
 	excuses map[model.JobID]string
 	changes map[model.JobID]Change
 	heirs   heirs
+	guesses guesses
 	// latest holds each of those jobs as the actual and the imagined grid last described it.
 	latest [2]map[model.JobID]*reprisev1.Job
 	// exposure is nil if crossings are kept, since nothing can spread then.
@@ -32,6 +33,7 @@ type judge struct {
 func newJudge(fault uint64, test Test, actual *grid.Grid) *judge {
 	j := &judge{faultID: fault, jobs: map[model.JobID]bool{}, excuses: map[model.JobID]string{}, changes: map[model.JobID]Change{}}
 	j.latest = [2]map[model.JobID]*reprisev1.Job{{}, {}}
+	j.guesses = guesses{misled: map[model.JobID]bool{}, ends: map[model.JobID]bool{}, all: test == KeepCrossings}
 	j.heirs = heirs{inScope: j.inScope, bequests: map[model.JobID]bool{}}
 	if test == DeriveCrossings {
 		j.exposure = newExposure(actual, j.excuses)
@@ -161,6 +163,23 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 	return nil
 }
 
+// noteImagined follows endEpoch. It takes the blocks of the imagined cells, and the jobs that the imagined grid has changed.
+func (j *judge) noteImagined(digests []model.CellDigest, blocks [][]byte, jobs []*reprisev1.Job) error {
+	for i, digest := range digests {
+		if _, changed := j.changes[digest.Cell.Job()]; changed {
+			if err := j.guesses.noteBlock(digest.Cell.Job(), blocks[i]); err != nil {
+				return err
+			}
+		}
+	}
+	for _, job := range jobs {
+		if _, changed := j.changes[model.JobID(job.Id)]; changed {
+			j.guesses.noteJob(job)
+		}
+	}
+	return nil
+}
+
 func (j *judge) noteChange(id model.JobID, epoch model.Epoch) {
 	if _, seen := j.changes[id]; !seen {
 		j.changes[id] = Change{Job: id, Epoch: epoch, Excuse: j.excuses[id]}
@@ -191,7 +210,7 @@ func recordsByJob(records []*reprisev1.Record) map[model.JobID][]byte {
 }
 
 func (j *judge) verdict() *Containment {
-	c := &Containment{Fault: j.fault, Actual: j.latest[0], Imagined: j.latest[1]}
+	c := &Containment{Fault: j.fault, Actual: j.latest[0], Imagined: j.latest[1], guessed: j.guesses.ends}
 	for id := range j.jobs {
 		if j.excuses[id] == "" {
 			c.Compared++

@@ -97,6 +97,7 @@ type imaginedShard struct {
 	busy      bool
 	crossings []byte
 	digests   []model.CellDigest
+	blocks    [][]byte
 }
 
 func (w *whatIf) load(ctx context.Context) error {
@@ -120,7 +121,9 @@ func (w *whatIf) load(ctx context.Context) error {
 		w.shards[i] = s
 		s.set, err = loadSet(checkpoint.GetState(), programs, sink{
 			crossing: func(in *model.Input) { s.crossings = in.Append(s.crossings) },
-			block:    func(digest model.CellDigest, _ []byte) { s.digests = append(s.digests, digest) },
+			block: func(digest model.CellDigest, block []byte) {
+				s.digests, s.blocks = append(s.digests, digest), append(s.blocks, slices.Clone(block))
+			},
 		})
 		return err
 	})
@@ -204,14 +207,19 @@ func (w *whatIf) playEpoch(ctx context.Context, e *epochInputs, saved []model.Ce
 		return err
 	}
 	var derived []model.CellDigest
+	var blocks [][]byte
 	for _, s := range shards {
 		derived, s.digests = append(derived, s.digests...), s.digests[:0]
+		blocks, s.blocks = append(blocks, s.blocks...), nil
 	}
 	changed := changedCells(saved, derived)
 	for _, id := range changed {
 		w.courier.stray(id)
 	}
-	return w.judge.endEpoch(e.seal.Epoch, actual, imagined, changed)
+	if err := w.judge.endEpoch(e.seal.Epoch, actual, imagined, changed); err != nil {
+		return err
+	}
+	return w.judge.noteImagined(derived, blocks, imagined.Jobs)
 }
 
 // open gives each shard its marker and what arrives with it, and lines up the epoch's inputs.

@@ -50,7 +50,7 @@ func Counterfactual(fault uint64, through model.Epoch, verdicts []*replay.Contai
 			if job := verdict.Actual[change.Job]; visible(job) {
 				test.Changed = append(test.Changed, &reprisev1.ChangedJob{
 					Job: uint64(change.Job), Name: job.GetSpec().GetName(), Epoch: uint64(change.Epoch), Excuse: change.Excuse,
-					State: job.GetState(), StateWithout: verdict.Imagined[change.Job].GetState(),
+					State: job.GetState(), StateWithout: verdict.StateWithout(change.Job),
 				})
 			}
 		}

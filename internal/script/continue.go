@@ -76,8 +76,11 @@ func (o RerunOptions) bundle(r *record.Record) (*Bundle, error) {
 	if err := changed.Require(nil, o.Installer != nil, o.note); err != nil {
 		return nil, err
 	}
-	changed.fetch, changed.Manifest.Threads, changed.Manifest.RetryUnknown = b.fetch, b.Manifest.Threads, b.Manifest.RetryUnknown
-	changed.Manifest.Given = b.Manifest.Given
+	// All else is the job's, such as its input folders.
+	sources := changed.Manifest
+	changed.fetch, changed.Manifest = b.fetch, b.Manifest
+	changed.Manifest.Format, changed.Manifest.Main = sources.Format, sources.Main
+	changed.Manifest.Files, changed.Manifest.Requirements = sources.Files, sources.Requirements
 	switch { // The record's answers fit only its own seeds and strands.
 	case b.Manifest.Format >= record.Version:
 		changed.Manifest.Format = max(changed.Manifest.Format, b.Manifest.Format)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -26,5 +27,25 @@ func TestARecordsFilesStayInTheirFolder(t *testing.T) {
 		if _, missing := os.Stat(escaped); err == nil || missing == nil {
 			t.Errorf("%s was unpacked, with the error %v", name, err)
 		}
+	}
+}
+
+func TestACorrectedScriptKeepsAllButTheSourcesOfItsManifest(t *testing.T) {
+	fixed := filepath.Join(t.TempDir(), "fixed.py")
+	if err := os.WriteFile(fixed, []byte("pass\n"), 0o666); err != nil {
+		t.Fatal(err)
+	}
+	old := record.Manifest{
+		Format: record.Version, Main: "wrong.py", Args: []string{"--no-mitigate"}, Off: []string{"--no-mitigate"}, Folders: []string{"scans"},
+		Files: []record.File{{Name: "scans/a.txt", Input: true}}, Threads: 2, RetryUnknown: true, Given: "{}",
+	}
+	b, err := RerunOptions{Program: fixed}.bundle(&record.Record{Manifest: &old})
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := old
+	want.Main, want.Files = "fixed.py", []record.File{b.Manifest.Files[0], old.Files[0]}
+	if want.Requirements = b.Manifest.Requirements; !reflect.DeepEqual(b.Manifest, want) {
+		t.Errorf("got %+v, want %+v", b.Manifest, want)
 	}
 }

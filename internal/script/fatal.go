@@ -2,6 +2,7 @@ package script
 
 import (
 	"encoding/json"
+	"path"
 	"slices"
 	"strings"
 
@@ -9,22 +10,28 @@ import (
 )
 
 // fatalAnswers returns the places of the answers that a script may have failed of, whatever its error says. To continue it is to ask for another try.
-// They are the lost outcomes that it did not try again itself, and the refusals and waits after which a strand did nothing more.
+// They are the failed commands and bookings after which a thread got no work done, and in each thread the last whose error the script's own names.
+// If the script failed, so are the lost outcomes that it did not try again itself, and the refusals and waits after which a strand did nothing more.
 func fatalAnswers(r *record.Record) map[record.Place]bool {
-	fatal := map[record.Place]bool{}
-	if r.End == nil || r.End.Error == "" {
-		return fatal
+	fatal, threadOf, failure := map[record.Place]bool{}, threadsOf(r.Entries), ""
+	if r.End != nil {
+		failure = r.End.Error
 	}
 	// wentOn has the strands that acted later, and repeated the commands that each strand gave later.
 	wentOn, repeated := map[string]bool{}, map[[2]string]bool{}
+	// worked has the threads with a later success, and blamed those with a later failure that the script's names.
+	worked, blamed := map[string]bool{}, map[string]bool{}
 	for _, e := range slices.Backward(r.Entries) {
 		switch {
 		case strings.HasPrefix(e.Answer, `{"refused":`), isWait(&e):
-			fatal[e.Place] = !wentOn[e.Strand]
+			fatal[e.Place] = failure != "" && !wentOn[e.Strand]
 		case hasReplies(&e):
-			command := [2]string{e.Strand, e.Hash}
-			fatal[e.Place] = slices.ContainsFunc(r.Replies[e.Tag()], isLost) && (!repeated[command] || strings.Contains(r.End.Error, lost))
+			command, thread, errs := [2]string{e.Strand, e.Hash}, threadOf(e.Strand), errorsIn(r.Replies[e.Tag()])
+			named := !blamed[thread] && slices.ContainsFunc(errs, func(each string) bool { return strings.Contains(failure, each) })
+			fatal[e.Place] = named || len(errs) > 0 && !worked[thread] ||
+				failure != "" && slices.Contains(errs, lost) && (!repeated[command] || strings.Contains(failure, lost))
 			wentOn[e.Strand], repeated[command] = true, true
+			worked[thread], blamed[thread] = worked[thread] || len(errs) == 0 && e.Op == record.OpSubmit, blamed[thread] || named
 		case e.Op == record.OpSend, e.Op == record.OpCancel:
 			wentOn[e.Strand] = true
 		}
@@ -32,11 +39,32 @@ func fatalAnswers(r *record.Record) map[record.Place]bool {
 	return fatal
 }
 
+// threadsOf returns a function that gives a strand's thread. A step's strand lies under that of its entry, and has a function's name, so no colon.
+func threadsOf(entries []record.Entry) func(strand string) string {
+	hasSteps := map[string]bool{}
+	for i := range entries {
+		if e := &entries[i]; e.Op == record.OpStep {
+			hasSteps[e.Strand] = true
+		}
+	}
+	return func(strand string) string {
+		for strings.Contains(strand, "/") && hasSteps[path.Dir(strand)] && !strings.Contains(path.Base(strand), ":") {
+			strand = path.Dir(strand)
+		}
+		return strand
+	}
+}
+
 const lost = "outcome_unknown"
 
-func isLost(text string) bool {
-	var reply record.Reply
-	return json.Unmarshal([]byte(text), &reply) == nil && reply.Error == lost
+func errorsIn(replies []string) (errs []string) {
+	for _, text := range replies {
+		var reply record.Reply
+		if strings.Contains(text, `"error"`) && json.Unmarshal([]byte(text), &reply) == nil && reply.Error != "" {
+			errs = append(errs, reply.Error)
+		}
+	}
+	return errs
 }
 
 // isWait reports whether a request waited for something that it may not have got.

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -24,6 +25,38 @@ func TestAContinuationTriesAgainWhatItsScriptMayHaveFailedOf(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("after %q, it tries %s again, want %s", failure, got, want)
+		}
+	}
+}
+
+func TestAContinuationRunsEachThreadsLastFailedCommandsAgain(t *testing.T) {
+	const main, step, thread = record.MainStrand, record.MainStrand + "/fit.0", record.MainStrand + "/thread:.0"
+	for name, c := range map[string]struct {
+		// Each batch has a strand and an error.
+		batches       [][2]string
+		failure, want string
+	}{
+		"it died of an outage":           {[][2]string{{main, ""}, {main, "revoked"}, {main, "cancelled"}}, "ValueError", ".FF"},
+		"it gave up in good order":       {[][2]string{{main, ""}, {main, "window_ended"}}, "", ".F"},
+		"it got over the first":          {[][2]string{{main, "revoked"}, {main, ""}, {main, "revoked"}}, "DeviceError: revoked", "..F"},
+		"it looked at the outcome later": {[][2]string{{main, "revoked"}, {main, ""}}, "DeviceError: revoked", "F."},
+		"it went on after a step":        {[][2]string{{step, "revoked"}, {main, ""}}, "ValueError", ".."},
+		"only another thread went on":    {[][2]string{{thread, "revoked"}, {main, ""}}, "ValueError", "F."},
+	} {
+		r := &record.Record{End: &record.End{Error: c.failure}, Replies: map[int64][]string{}}
+		for i, batch := range c.batches {
+			e := submitAt(batch[0], i, fmt.Sprint(i))
+			r.Entries, r.Replies[e.Tag()] = append(r.Entries, e), []string{fmt.Sprintf(`{"index":0,"total":1,"error":%q}`, batch[1])}
+		}
+		// A session that is left by an exception cancels what it has.
+		r.Entries = append(r.Entries, record.Entry{Place: record.Place{Strand: main, Position: 8}, Op: record.OpStep},
+			record.Entry{Place: record.Place{Strand: main, Position: 9}, Op: record.OpCancel})
+		got, fatal := "", fatalAnswers(r)
+		for _, e := range r.Entries[:len(c.batches)] {
+			got += map[bool]string{true: "F", false: "."}[fatal[e.Place]]
+		}
+		if got != c.want {
+			t.Errorf("%s: it tries %s again, want %s", name, got, c.want)
 		}
 	}
 }

@@ -267,3 +267,17 @@ def test_a_reader_outside_a_jobs_project_can_continue_it(cli, tmp_path):
     continued = cli("rerun", job, "--continue", "--no-sandbox", "--json", REPRISE_CONFIG="outsider.json")
     cli("quota", "remove", "inside")
     assert last_json(continued)["state"] == "succeeded"
+
+
+def test_a_value_follows_its_own_outcome_and_may_have_any_name(run, tmp_path):
+    (tmp_path / "loop.py").write_text(
+        "import reprise\n"
+        "with reprise.connect().session() as session:\n"
+        "    for i in range(8):\n"
+        "        session.run('qubit q; bit c; c = measure q;', shots=1000 + i)\n"
+        "        reprise.emit(f'shots{i}', i)\n"
+        "        reprise.emit('session', i)\n"
+    )
+    job = run("loop.py")
+    assert [str(1000 + i) in job.why(name=f"shots{i}").steps[-1].text for i in range(8)] == [True] * 8
+    assert [row["int"] for row in job.telemetry().to_pylist() if row["name"] == "session"] == list(range(8))

@@ -149,6 +149,8 @@ func typedAlike(name string, values []string, forScript bool) (fields []format.F
 			field.Value = value
 		} else if is && !forScript {
 			field.Value = json.RawMessage(number)
+		} else if _, isText := field.Value.(string); is && isText {
+			field.Value = looseNumber(value)
 		} else if constant := constants[value]; constant != "" && !forScript {
 			field.Value = json.RawMessage(constant)
 		}

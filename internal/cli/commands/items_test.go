@@ -20,6 +20,8 @@ func TestTheItemsOfAnArray(t *testing.T) {
 		{"\uFEFF{\"z\": 1.0, \"a\": 2}\r\n[{}]\r\n", nil, false, `[{"z":1.0,"a":2},{}]`},
 		{`{"max_x": -1e-9, "fast": true, "slow": false, "none": null, "at": [1, "a b"], "name": "true"}`, nil, true,
 			`[{"argv":["--max-x=-1e-9","--fast","--no-slow","--at","1","a b","--name=true"],"item":{"max_x":-1e-9,"fast":true,"slow":false,"none":null,"at":[1,"a b"],"name":"true"}}]`},
+		{`{"state": "10"}`, []string{"x=.5"}, true, `[{"argv":["--state=10","--x=.5"],"item":{"state":"10","x":0.5}}]`},
+		{"", []string{"state=01,10"}, true, `[{"argv":["--state=01"]},{"argv":["--state=10"],"item":{"state":"10"}}]`},
 		{`{"w": [-1e-05, 2]}`, nil, true, `"argv":["--w","-0.00001","2"]`},
 		{"", []string{"a=auto,.5,01,True"}, true, `[{"argv":["--a=auto"]},{"argv":["--a=.5"]},{"argv":["--a=01"]},{"argv":["--a=True"]}]`},
 		{"", []string{"bits=00,01,10"}, false, `[{"bits":"00"},{"bits":"01"},{"bits":"10"}]`},

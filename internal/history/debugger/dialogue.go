@@ -63,7 +63,7 @@ func dialoguesOf(jobs [2]*reprisev1.Job, kinds []string) (both [2]*dialogue) {
 func (d *dialogue) sort(at spot, r *reprisev1.Record) []entry {
 	t, settings, delivery := r.GetTelemetry(), r.GetSettings(), r.GetDelivery()
 	switch {
-	case d.isScript && t != nil && script.IsEmitted(t.Name):
+	case d.isScript && t != nil && script.IsEmitted(t):
 		return []entry{{spot: at, thread: thread{name: "the values of " + abbreviate(t.Name)}, essence: essence(r)}}
 	case d.onlyEmitted:
 	case d.isScript && t != nil:

@@ -87,12 +87,12 @@ func (w *walk) acrossScript(at spot, t *reprisev1.Telemetry) (move, error) {
 	switch script.Decode(t).(type) {
 	case *script.Entry, *script.Line, *script.End:
 	default:
-		if !script.IsEmitted(t.Name) {
+		if !script.IsEmitted(t) {
 			return nil, nil
 		}
 	}
 	outcome := ofKind(record.KindSent, func(r *reprisev1.Record) bool { return script.ReplyOf(r).Total > 0 })
-	next, err := w.lastRecord(at.at(at.Epoch-1, 0), outcome)
+	next, err := w.recordBefore(at, outcome)
 	if next == nil {
 		w.addText(at.Epoch, "script", "the script computed that, and had got no outcome yet")
 		return w.submission(at.job), err

@@ -207,6 +207,22 @@ func (w *walk) lastRecord(in spot, wanted matcher) (move, error) {
 	return w.record(*found, wholeRecord), err
 }
 
+// recordBefore is lastRecord, but for the spot and what follows it in its epoch.
+func (w *walk) recordBefore(in spot, wanted matcher) (move, error) {
+	e, err := w.tracer.epoch(w.ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	for i, packed := range slices.Backward(e.records[:in.Index]) {
+		if matches, err := wanted.matches(packed); err != nil {
+			return nil, err
+		} else if matches {
+			return w.record(in.at(in.Epoch, i), wholeRecord), nil
+		}
+	}
+	return w.lastRecord(in.at(in.Epoch-1, 0), wanted)
+}
+
 func revocationOf(id uint64) matcher {
 	return ofKind(record.KindReservation, func(r *reprisev1.Record) bool { return isRevocation(r) && reservationOf(r) == id })
 }

@@ -27,9 +27,7 @@ func ScriptArgs(job *reprisev1.Job) string {
 	readWords(args, words)
 	for name, value := range item.ForEach {
 		option := strings.ReplaceAll(name.Str, "-", "_")
-		if value.Type == gjson.String {
-			args[option] = typed(value.Str)
-		} else if value.Type != gjson.Null || args[option] == nil { // A null adds no word, and so overrides none.
+		if value.Type != gjson.Null || args[option] == nil { // A null adds no word, and so overrides none.
 			args[option] = json.RawMessage(value.Raw)
 		}
 	}

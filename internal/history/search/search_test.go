@@ -146,3 +146,10 @@ func TestAnItemsNullLeavesTheArgumentThatTheScriptGot(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAnItemsTextStaysText(t *testing.T) {
+	script := &reprisev1.Job{Spec: &reprisev1.JobSpec{ArgsJson: `{"script":{"format":3},"argv":["--state=10"],"item":{"state":"10"}}`}}
+	if got := search.ScriptArgs(script); got != `{"state":"10"}` {
+		t.Error(got)
+	}
+}

@@ -179,9 +179,10 @@ func (s *Summary) addOther(t *reprisev1.Telemetry) {
 				f.Text, s.sourceBytes = sourceText(content), s.sourceBytes+len(content)
 			}
 		}
+	case !IsEmitted(t):
 	case s.emitted[t.Name] != nil:
 		s.emitted[t.Name].Value = cut(s.value(t))
-	case IsEmitted(t.Name) && len(s.emitted) < maxNames:
+	case len(s.emitted) < maxNames:
 		s.emitted[t.Name] = &reprisev1.Variable{Name: cut(t.Name), Value: cut(s.value(t))}
 		s.script.Emitted = append(s.script.Emitted, s.emitted[t.Name])
 	}

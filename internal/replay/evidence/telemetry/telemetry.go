@@ -69,7 +69,7 @@ func Rows(rows []Row, block *reprisev1.Block) []Row {
 // NotEmittedBy returns a test for the telemetry that a job's owner did not emit, since it is the record of their script.
 func NotEmittedBy(job *reprisev1.Job) func(*reprisev1.Record) bool {
 	isScript := script.ManifestOf(job.GetSpec()) != nil
-	return func(r *reprisev1.Record) bool { return isScript && !script.IsEmitted(r.GetTelemetry().GetName()) }
+	return func(r *reprisev1.Record) bool { return isScript && !script.IsEmitted(r.GetTelemetry()) }
 }
 
 // Writer takes rows. The file is whole only after Close.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,20 +62,21 @@ func TestAWaitingCallEndsWithItsAccessByEveryRoute(t *testing.T) {
 			user := route + "-" + end
 			bob, token := c.researcher(user)
 			job := must(ada.Submit(t.Context(), &reprisev1.SubmitRequest{
-				Source: "def main(args):\n    recv()\n    print('asked')\n    recv()\n", Spec: &reprisev1.JobSpec{SharedWith: []string{user}},
+				Source: "def main(args):\n    recv()\n    emit('asked', 1)\n    recv()\n", Spec: &reprisev1.JobSpec{SharedWith: []string{user}},
 			})).Id
 			question := message(job, 1)
 			question.WaitMs, question.Messages[0].WantReply = 60_000, true
 			ended := make(chan connect.Code, 1)
 			go func() { ended <- send(c, bob, question) }()
-			asked, stop := context.WithTimeout(t.Context(), time.Minute)
-			_ = ada.Logs(asked, &reprisev1.LogsRequest{Job: job, Follow: true, Kinds: []string{"print"}}, func(r *reprisev1.LogsResponse) error {
-				if len(r.Blocks) > 0 {
-					stop()
+			taken := errors.New("the job has taken the message")
+			if err := ada.Logs(t.Context(), &reprisev1.LogsRequest{Job: job, Follow: true, Kinds: []string{"telemetry"}}, func(r *reprisev1.LogsResponse) error {
+				if slices.ContainsFunc(r.Blocks, func(b *reprisev1.Block) bool { return len(b.Records) > 0 }) {
+					return taken
 				}
 				return nil
-			}) // It is stopped.
-			stop()
+			}); !errors.Is(err, taken) {
+				t.Fatal(err)
+			}
 			if end == "unshared" {
 				must(ada.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: job, Unshare: []string{user}}))
 			} else {

@@ -10,7 +10,7 @@ def test_a_revoked_runner_loses_its_script_at_once(cluster, tmp_path, monkeypatc
     (tmp_path / "trial.py").write_text("import time\nprint('begun')\ntime.sleep(600)\n")
     grid = Cluster(cluster.binary, tmp_path / "grid", runners=1)
     try:
-        # Like a thief's, its copy of the key is never renewed. It is well until the revocation, so no silence can come before that.
+        # Like a thief's, its copy of the key is never renewed. Its silence cannot begin before the revocation.
         copy = tmp_path / "copy"
         shutil.copytree(grid.folder / "credentials", copy / "credentials")
         shutil.copy(grid.folder / "reprise.toml", copy)

@@ -14,7 +14,8 @@ from script_runs import PRELUDE, printed
 
 from reprise.qiskit import runtime
 
-LAST_RELEASE = "794c98bf"
+# These have editions 0 and 1. Clusters of both can upgrade to this release while they serve.
+FIFTH_RELEASE, SIXTH_RELEASE = "794c98bf", "00ee13eb"
 
 # Each line of output depends on something that has changed since.
 CHANGED = """
@@ -61,14 +62,14 @@ print("map", reprise.map(abs, [-1, -2], shares=1), reprise.now() > 0)
 
 
 @pytest.fixture(scope="module")
-def last_release(tmp_path_factory):
-    return build(unpack(LAST_RELEASE, tmp_path_factory.mktemp("release")))
+def fifth_release(tmp_path_factory):
+    return build(unpack(FIFTH_RELEASE, tmp_path_factory.mktemp("release")))
 
 
 @pytest.fixture(scope="module")
-def grid(binary, last_release, tmp_path_factory):
+def grid(binary, fifth_release, tmp_path_factory):
     """Has been upgraded, and not finalized."""
-    grid = Cluster(last_release, tmp_path_factory.mktemp("upgraded") / "grid", runners=1)
+    grid = Cluster(fifth_release, tmp_path_factory.mktemp("upgraded") / "grid", runners=1)
     grid.binary = binary
     grid.environment["PATH"] = f"{binary.parent}{os.pathsep}{os.environ['PATH']}"
     with grid.killed(*NODES):
@@ -102,16 +103,16 @@ def command(grid, tmp_path):
     return command
 
 
-def test_what_the_last_release_recorded_resumes_reruns_and_continues(grid, binary, last_release, command):
+def test_what_the_fifth_release_recorded_resumes_reruns_and_continues(grid, binary, fifth_release, command):
     python = "--python", sys.executable
     ending = "crash()\nprint(anywhere.run(routed).result().success)"
-    first, report = command(last_release, "run", "main.py", *python, ending=ending)
+    first, report = command(fifth_release, "run", "main.py", *python, ending=ending)
     assert "signal 9" in report["error"], report
     lines, report = command(binary, "run", "--resume", job := report["job"], *python)
     assert (report["state"], lines) == ("succeeded", [*first, "True"]), report
     assert "circuit 'ring' was routed" in report["stderr"]
-    assert "max_execution_time is refused only because this job began under the last release" in report["stderr"]
-    for release in binary, last_release:
+    assert "max_execution_time is refused only because this job began under an earlier release" in report["stderr"]
+    for release in binary, fifth_release:
         _, report = command(release, "rerun", job, *python)
         assert (report["state"], report.get("differs") or None) == ("succeeded", None), report
     _, report = command(binary, "rerun", job, "--continue", *python)
@@ -120,6 +121,38 @@ def test_what_the_last_release_recorded_resumes_reruns_and_continues(grid, binar
 
     latest, report = command(binary, "run", "main.py", *python, ending="")
     assert [new == old for new, old in zip(latest, first, strict=True)] == [False] * 11 + [True], report
+
+
+CHANGED_SINCE_THE_SIXTH = """
+import dataclasses
+from qiskit import QuantumCircuit
+from reprise.qiskit import Estimator, Sampler, get_backend
+
+print(*dataclasses.asdict(next(client.jobs())))
+try:
+    print(Sampler(get_backend(), {"max_execution_time": 9}).options.max_execution_time)
+except Exception as error:
+    print(error)
+twirling = {"enable_measure": True, "num_randomizations": 4, "shots_per_randomization": 50}
+estimator = Estimator(get_backend("beta/q0"), {"twirling": twirling, "default_shots": 100, "seed_estimator": 1})
+print(estimator.run([(QuantumCircuit(1, name="idle"), "Z")]).result()[0].metadata["target_precision"], flush=True)
+crash()
+print("done")
+"""
+
+
+def test_what_the_sixth_release_recorded_resumes_and_reruns(binary, command, tmp_path):
+    python, sixth_release = ("--python", sys.executable), build(unpack(SIXTH_RELEASE, tmp_path))
+    (tmp_path / "work/main.py").write_text(PRELUDE + CHANGED_SINCE_THE_SIXTH)
+    first, report = command(sixth_release, "run", "main.py", *python)
+    assert "signal 9" in report["error"], report
+    lines, report = command(binary, "run", "--resume", job := report["job"], *python)
+    assert (report["state"], lines) == ("succeeded", [*first, "done"]), report
+    for release in binary, sixth_release:
+        _, report = command(release, "rerun", job, *python)
+        assert (report["state"], report.get("differs") or None) == ("succeeded", None), report
+    latest, report = command(binary, "run", "main.py", *python)
+    assert [new == old for new, old in zip(latest[:-1], first, strict=True)] == [False] * 3, report
 
 
 PASSES_A_BREAKPOINT = """
@@ -135,14 +168,14 @@ print("done")
 """
 
 
-def test_the_last_release_takes_a_step_that_has_passed_over_a_breakpoint(binary, last_release, command, tmp_path):
+def test_the_fifth_release_takes_a_step_that_has_passed_over_a_breakpoint(binary, fifth_release, command, tmp_path):
     python = "--python", sys.executable
     (tmp_path / "work/main.py").write_text(PRELUDE + PASSES_A_BREAKPOINT)
     first, report = command(binary, "run", "main.py", *python)
     assert "signal 9" in report["error"], report
-    lines, report = command(last_release, "run", "--resume", job := report["job"], *python)
+    lines, report = command(fifth_release, "run", "--resume", job := report["job"], *python)
     assert (report["state"], lines) == ("succeeded", [*first, "done"]), report
-    lines, report = command(last_release, "rerun", job, *python)
+    lines, report = command(fifth_release, "rerun", job, *python)
     assert (report["state"], report.get("differs") or None, lines) == ("succeeded", None, [*first, "done"]), report
     _, report = command(binary, "rerun", job, "--pdb", *python)  # Only the step's entry says that it has a stop.
     assert "runs again, for the debugger" in report["stderr"], report
@@ -162,13 +195,13 @@ def test_a_jobs_time_is_kept_before_the_switch(grid):
     check_that_time_is_kept(grid)
 
 
-def test_a_job_goes_back_to_the_last_releases_runner_until_the_switch(grid, binary, last_release, command):
+def test_a_job_goes_back_to_the_fifth_releases_runner_until_the_switch(grid, binary, fifth_release, command):
     ending = "import time\nif time.time() < reprise.now(): reprise.save('begun', 1), time.sleep(600)"
     _, report = command(binary, "submit", "main.py", "--await-runner", ending=ending)
     job = grid.operator.job(report["job"])
     with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
         eventually(lambda: job.status().state == "running" and "begun" in job.outputs)
-    grid.binary = last_release
+    grid.binary = fifth_release
     with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
         grid.binary = binary
         job.result(3 * PATIENCE_S)
@@ -181,9 +214,9 @@ def test_a_job_goes_back_to_the_last_releases_runner_until_the_switch(grid, bina
         assert "status True" in printed(grid.operator, report["job"])
 
 
-def test_a_jobs_time_is_kept_after_it_with_an_agent_of_the_last_release(grid, binary, last_release):
+def test_a_jobs_time_is_kept_after_it_with_an_agent_of_the_fifth_release(grid, binary, fifth_release):
     eventually(lambda: not subprocess.run([binary, "cluster", "finalize"], env=grid.environment).returncode)
-    grid.binary = last_release
+    grid.binary = fifth_release
     with grid.killed("agent-2"):
         pass
     grid.binary = binary

@@ -4,6 +4,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 func TestNoRunnerOfTheLastReleaseRunsAScriptWithoutItsPackagesInSilence(t *testing.T) {
@@ -11,7 +13,7 @@ func TestNoRunnerOfTheLastReleaseRunsAScriptWithoutItsPackagesInSilence(t *testi
 		t.Skip("python3 lacks httpx or pip")
 	}
 	t.Parallel()
-	old, upgraded := releases[len(releases)-1].users(t)
+	old, upgraded := lastRelease.users(t)
 	old.ok("up", "--detach")
 	upgraded.write("main.py", "# /// script\n# dependencies = ['httpx']\n# ///\nimport reprise\nreprise.set_result(1)")
 	upgraded.write("needs.txt", "no-such-package")
@@ -20,7 +22,11 @@ func TestNoRunnerOfTheLastReleaseRunsAScriptWithoutItsPackagesInSilence(t *testi
 		t.Errorf("it says only: %s", said)
 	}
 	old.ok("down")
-	upgraded.takeOver(releases[len(releases)-1])
+	upgraded.ok("up", "--detach")
+	upgraded.write("edition.py", "import json, os, reprise\nreprise.set_result(json.loads(os.environ['REPRISE_SCRIPT'])['edition'])")
+	upgraded.json("submit", "edition.py", "--wait").is("result", 1)
+	upgraded.change("finalize")
+	upgraded.json("submit", "edition.py", "--wait").is("result", record.Edition)
 	upgraded.json("submit", "main.py", "--wait").is("result", 1)
 	if said, _ := upgraded.run(1, "submit", "main.py", "--requirements", "needs.txt", "--wait"); !strings.Contains(said, "no-such-package (here: none)") {
 		t.Errorf("it says only: %s", said)

@@ -32,7 +32,10 @@ type release struct {
 
 var releases = []release{
 	newRelease("6c412bb", 1), newRelease("ed40cd2", 2), newRelease("09fbddb7", 3), newRelease("6b0dee3a", 4), newRelease("794c98bf", 5),
+	newRelease("00ee13eb", 6),
 }
+
+var fifthRelease, lastRelease = releases[4], releases[len(releases)-1]
 
 // rolls reports whether the release's nodes can run beside this one's.
 func (r release) rolls() bool { return r.semantics >= int(rules.Oldest().Version()) }

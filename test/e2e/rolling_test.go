@@ -16,7 +16,21 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
-var lastRelease = releases[len(releases)-1]
+// besideEachRelease runs a test for each release whose nodes can run beside this one's.
+func besideEachRelease(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, r := range releases {
+		if r.rolls() {
+			t.Run(r.commit, func(t *testing.T) {
+				t.Parallel()
+				test(t, r)
+			})
+		}
+	}
+}
+
+// drains reports whether a release's agents can drain, and have standbys.
+func (r release) drains() bool { return r.semantics >= 6 }
 
 // steady measures in one window until it is asked, and then returns whether all went well.
 const steady = `
@@ -83,11 +97,14 @@ func (u user) semanticsOf(name string) float64 {
 }
 
 func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
-	t.Parallel()
+	besideEachRelease(t, rollForwardAndBack)
+}
+
+func rollForwardAndBack(t *testing.T, r release) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("a script needs Python")
 	}
-	old, u := lastRelease.users(t)
+	old, u := r.users(t)
 	old.ok("up", "--detach", "--lanes", "2", "--archive", "archive")
 	ada, _ := old.researcher("ada")
 	l, holder := u.startLoad(), old.start("steady", steady, "--on-fault", "abort")
@@ -121,7 +138,7 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	u.fails("restart each with this one: runner-1", "cluster", "finalize")
 	u.change("restart", "runner-1")
 	u.ok("checkpoint")
-	u.json("cluster").is("semantics", lastRelease.semantics, "nodes.0.semantics", model.Semantics)
+	u.json("cluster").is("semantics", r.semantics, "nodes.0.semantics", model.Semantics)
 	newcomer := u.start("language", language)
 	goesOnPromptly("on the way forward")
 	u.faults().is("#", 0)
@@ -153,8 +170,10 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	goesOnPromptly("through the switch")
 
 	u.json("reservations", "--device", "alpha/q0").is("reservations.#", 1, "reservations.0.id", windows)
-	u.fails("cannot drain", "cluster", "drain", "agent-1")
-	u.fails("alpha/q0 has a window until", "cluster", "may-stop", "agent-1", "--timeout", "3s")
+	if !r.drains() {
+		u.fails("cannot drain", "cluster", "drain", "agent-1")
+		u.fails("alpha/q0 has a window until", "cluster", "may-stop", "agent-1", "--timeout", "3s")
+	}
 	u.ok("send", holder, "0")
 	u.json("status", holder, "--wait").is("state", "succeeded")
 	u.books("beta/q1", 600)
@@ -174,8 +193,11 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 }
 
 func TestNodesThatAreDownOrGoBackCannotHarmTheSwitch(t *testing.T) {
-	t.Parallel()
-	old, u := lastRelease.users(t)
+	besideEachRelease(t, switchWithoutSome)
+}
+
+func switchWithoutSome(t *testing.T, r release) {
+	old, u := r.users(t)
 	old.ok("up", "--detach", "--journals", "4", "--replicas", "3", "--lanes", "1", "--workers", "4")
 	old.change("drain", "journal-4")
 	counter := old.submit("counter.star")
@@ -189,7 +211,7 @@ func TestNodesThatAreDownOrGoBackCannotHarmTheSwitch(t *testing.T) {
 	// One hangs with the old release. The others were last heard with the new one, and are on their way back.
 	cluster := old.ownCluster()
 	old.killOnto("worker-4")
-	u.eventually("worker-4 has gone back", func() bool { return u.semanticsOf("worker-4") == float64(lastRelease.semantics) })
+	u.eventually("worker-4 has gone back", func() bool { return u.semanticsOf("worker-4") == float64(r.semantics) })
 	u.must(cluster.Signal(config.ID("worker-4"), syscall.SIGSTOP))
 	u.fails("worker-4", "cluster", "finalize")
 	for _, name := range []string{"journal-3", "journal-4", "runner-1", "worker-4"} {
@@ -197,7 +219,7 @@ func TestNodesThatAreDownOrGoBackCannotHarmTheSwitch(t *testing.T) {
 	}
 	u.eventually("they are down", func() bool { return u.semanticsOf("runner-1")+u.semanticsOf("worker-4") == 0 })
 	u.fails("before they start: journal-3, journal-4, worker-4, runner-1", "cluster", "finalize")
-	u.json("cluster").is("semantics", lastRelease.semantics)
+	u.json("cluster").is("semantics", r.semantics)
 	u.change("finalize", "--ignore-down")
 	u.json("send", counter, "5", "--reply").is("reply", 5)
 
@@ -226,7 +248,9 @@ func TestNodesThatAreDownOrGoBackCannotHarmTheSwitch(t *testing.T) {
 	u.change("wait")
 	u.eventually("the spare serves again", func() bool { return u.submitsThrough(3) == nil })
 	u.json("send", counter, "2", "--reply").is("reply", 7)
-	u.fails("cannot have a standby", "node", "agent-1", "--standby", "--cluster", cluster.Path(), "--data", t.TempDir())
+	if !r.drains() {
+		u.fails("cannot have a standby", "node", "agent-1", "--standby", "--cluster", cluster.Path(), "--data", t.TempDir())
+	}
 	u.json("status", u.books("alpha/q0", 2), "--wait").is("result", true)
 	u.json("replay").replayed()
 }

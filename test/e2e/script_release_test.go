@@ -25,12 +25,12 @@ agrees = drawn == [open(f"drawn-{n}").read() for n in range(3)]
 reprise.set_result(f"{open('rows').read().split()} {agrees} {os.path.exists('4')}")
 `
 
-func TestScriptsThatWriteFilesResumeAcrossTheLastRelease(t *testing.T) {
+func TestScriptsThatWriteFilesResumeAcrossTheFifthRelease(t *testing.T) {
 	if exec.Command("python3", "-c", "import httpx").Run() != nil {
 		t.Skip("python3 lacks httpx")
 	}
 	t.Parallel()
-	old, upgraded := releases[len(releases)-1].users(t)
+	old, upgraded := fifthRelease.users(t)
 	old.ok("up", "--detach")
 	// in returns a user in one of the script's folders.
 	in := func(u user, folder string) user {

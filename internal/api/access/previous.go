@@ -11,13 +11,13 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 )
 
-// AllowPrevious sees each message from a node of the last release.
+// AllowPrevious sees each message from a node of an earlier release, which knows those semantics.
 //
 // After the switch, such a node stops at the first seal, marker or checkpoint of the new rules. A journal node without a
 // replica meets none, and would serve clients under the old ones. So it is heard only as far as it needs to be
 // named in the status, and to come to what stops it. A worker does nothing before it has a copy to run.
-func (m *Members) AllowPrevious(from model.NodeID, msg proto.Message) error {
-	if from.Role() != model.Journal || rules.InForce(m.Topology()) == rules.Oldest() {
+func (m *Members) AllowPrevious(from model.NodeID, semantics uint32, msg proto.Message) error {
+	if from.Role() != model.Journal || rules.InForce(m.Topology()).Version() <= semantics {
 		return nil
 	}
 	switch msg.(type) {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -74,7 +73,7 @@ type (
 )
 
 func (w *world) hasRivals() bool {
-	return w.rivalled || !w.unrivalled && w.seed >= firstRivalSeed && w.seed%rivalsEvery == 4 && !w.calm && w.rules == rules.Latest() && !w.cutsOneSide() && !w.losesAMachine() && !w.grows()
+	return w.rivalled || !w.unrivalled && w.seed >= firstRivalSeed && w.seed%rivalsEvery == 4 && !w.calm && w.rules.HandsOverWindows() && !w.cutsOneSide() && !w.losesAMachine() && !w.grows()
 }
 
 // startRivals follows each start of the agent's node, which all the machines fail with.

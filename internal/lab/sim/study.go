@@ -31,7 +31,7 @@ const firstStudySeed = 10_000
 
 // studies reports whether this run also has an array, a job that waits for it, a schedule, and a service with a caller whose calls fail.
 func (w *world) studies() bool {
-	return w.seed >= firstStudySeed && w.seed%7 < 2 && w.rules == rules.Latest()
+	return w.seed >= firstStudySeed && w.seed%7 < 2 && w.rules.Version() >= rules.Previous().Version()
 }
 
 // submitStudy submits the next of those five, once the one before has its id.
@@ -56,7 +56,8 @@ func (c *client) submitStudy() {
 		spec.Schedule = &reprisev1.Timetable{Cron: "* * * * * *", TimeZone: "UTC", GraceSeconds: 1}
 		plan.Times, _ = timetable.Compile(spec.Schedule.Cron, spec.Schedule.TimeZone, time.Unix(0, int64(c.now()))) // Both are valid.
 	}
-	c.submitProgram(&journalpb.Submit{Program: studyProgram().Program, ProgramHash: studyProgram().ProgramHash, Plan: plan}, spec)
+	compiled := c.world.program(studyProgram, "study.star", studySource)
+	c.submitProgram(&journalpb.Submit{Program: compiled.Program, ProgramHash: compiled.ProgramHash, Plan: plan}, spec)
 	c.study, c.spared = append(c.study, c.jobs[len(c.jobs)-1]), append(c.spared, c.jobs[len(c.jobs)-1])
 }
 

@@ -13,16 +13,20 @@ import (
 )
 
 const (
-	// From firstUpgradeSeed, one in upgradeEvery starts under the last release's rules. No seed that a test has pinned is among them.
+	// From firstUpgradeSeed, one in upgradeEvery starts under the rules of each release that can run beside this one.
 	firstUpgradeSeed = 100_000
 	upgradeEvery     = 13
 )
 
-func upgrades(seed uint64) bool { return seed >= firstUpgradeSeed && seed%upgradeEvery == 7 }
+func upgrades(seed uint64) bool { return foundingRules(seed) != rules.Latest() }
 
 func foundingRules(seed uint64) rules.Set {
-	if upgrades(seed) {
+	switch {
+	case seed < firstUpgradeSeed:
+	case seed%upgradeEvery == 7:
 		return rules.Oldest()
+	case seed%upgradeEvery == 3:
+		return rules.Previous()
 	}
 	return rules.Latest()
 }

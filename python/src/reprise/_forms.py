@@ -66,11 +66,13 @@ def _form(value: Any) -> Any:
     if isinstance(value, array.array):
         return ["typed", value.typecode]
     if isinstance(value, memoryview):
-        refuse(TypeError("only the numbers of a memoryview would be saved; save it by itself"))
+        refuse(TypeError("only the numbers of a memoryview would be saved; save it by itself"), since=1)
         return None
     check_bare(value)
     if value.dtype.kind not in "biufU":
-        refuse(TypeError(f"values of the type {value.dtype} would be saved as others; save their array by itself"))
+        refuse(
+            TypeError(f"values of the type {value.dtype} would be saved as others; save their array by itself"), since=1
+        )
         return None
     if not hasattr(value, "__len__"):  # NumPy's number equals Python's.
         return None
@@ -85,7 +87,10 @@ def form_of(value: Any) -> str:
     text = base64.b64encode(zlib.compress(json.dumps(form).encode(), 9)).decode()
     if len(text) > _MAX_BYTES:
         problem = "this value mixes too many tuples, arrays or keys that are not text with other things"
-        refuse(ValueError(f"{problem}, so they would be saved as lists and text; convert them, or save its pickle"))
+        refuse(
+            ValueError(f"{problem}, so they would be saved as lists and text; convert them, or save its pickle"),
+            since=1,
+        )
         return ""
     return text
 

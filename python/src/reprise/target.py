@@ -9,7 +9,7 @@ from ._wire import Json
 
 
 @dataclass(frozen=True)
-@adding("width", "params")
+@adding("width", "params", since=1)
 class NativeInstruction:
     """``name`` is as in Qiskit. No ``qubits`` means any. ``error`` is the probability that it goes wrong.
 

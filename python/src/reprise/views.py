@@ -79,7 +79,8 @@ class Members:
 
 
 @dataclass(frozen=True)
-@adding("faults_omitted", "setback", "warnings", "unconfirmed")
+@adding("faults_omitted", "warnings", "unconfirmed", since=1)
+@adding("setback", since=2)
 class Status:
     """A job at one moment. ``waiting_for`` says what holds it up, such as the queue, a runner or a service."""
 

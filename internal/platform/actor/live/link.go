@@ -181,8 +181,10 @@ func (l *link) admit(f wire.Frame, introduction proto.Message) (err error) {
 	if err == nil && config.Allow != nil {
 		err = config.Allow(l.identity, f.To, f.Message)
 	}
-	if err == nil && config.AllowPrevious != nil && l.state.NegotiatedProtocol == pki.PreviousMeshProtocol {
-		err = config.AllowPrevious(l.identity.Node, f.Message)
+	if err == nil && config.AllowPrevious != nil && l.state.NegotiatedProtocol != pki.MeshProtocol {
+		if semantics, isPrevious := pki.PreviousSemantics[l.state.NegotiatedProtocol]; isPrevious {
+			err = config.AllowPrevious(l.identity.Node, semantics, f.Message)
+		}
 	}
 	return err
 }

@@ -46,8 +46,8 @@ type Config struct {
 	Pinned map[model.NodeID]string
 	// Allow, if set, sees each message from another node, and drops it by returning an error.
 	Allow func(from pki.Identity, to actor.Port, msg proto.Message) error
-	// AllowPrevious is the same for those from a node of the last release, which pass both.
-	AllowPrevious func(from model.NodeID, msg proto.Message) error
+	// AllowPrevious is the same for those from a node whose release knows only earlier semantics. They pass both.
+	AllowPrevious func(from model.NodeID, semantics uint32, msg proto.Message) error
 	// Introducer, if set, decides whether two nodes that trust each other's certificates may talk.
 	Introducer Introducer
 	// Standby has an agent's links lie beside those of another process with its certificate.

@@ -12,7 +12,7 @@ import (
 // outdatedFor outlasts the pauses of a refused peer that still runs.
 const outdatedFor = 10 * time.Second
 
-// checkProtocol refuses a peer from before the last release, once its certificate has named it.
+// checkProtocol refuses a peer of a release that cannot run beside this one, once its certificate has named it.
 func (l *link) checkProtocol() error {
 	n, peer := l.peer.node, l.identity.Node
 	if l.state.NegotiatedProtocol == pki.StandbyProtocol {

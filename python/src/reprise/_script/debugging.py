@@ -83,7 +83,7 @@ def install() -> None:
     """A job's script has no terminal, so its breakpoints are for its reruns."""
     if ASKED:
         hook = _import_debugger().install()
-    elif edition.IS_EARLIER or os.getenv("PYTHONBREAKPOINT"):
+    elif edition.is_before(2) or os.getenv("PYTHONBREAKPOINT"):
         return
     else:
         hook = _pass_over

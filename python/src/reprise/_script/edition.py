@@ -11,12 +11,15 @@ from .setting import SETTING
 
 T = TypeVar("T", bound=type)
 
-IS_EARLIER = SETTING.get("edition") == 0
+
+def is_before(edition: int) -> bool:
+    """Edition 1 came with semantics 6, and 2 with semantics 7. Outside a script's job, the latest holds."""
+    return bool(SETTING.get("edition", edition) < edition)
 
 
-def refuse(error: Exception) -> None:
-    """Raises for something that the earlier edition took. A job of that edition goes on, and its output tells."""
-    if not IS_EARLIER:
+def refuse(error: Exception, *, since: int) -> None:
+    """Raises for something that earlier editions took. A job of one of those goes on, and its output tells."""
+    if not is_before(since):
         raise error
     from . import host  # It needs the views, which need this.
 
@@ -24,18 +27,18 @@ def refuse(error: Exception) -> None:
 
 
 def explain(option: str) -> None:
-    """Is for an option that the earlier edition lacks. Its error keeps that edition's words, so the output tells."""
+    """Is for an option that the job's edition lacks. Its error keeps that edition's words, so the output tells."""
     from . import host
 
-    why = "this job began under the last release, or before `reprise cluster finalize` ended the upgrade"
+    why = "this job began under an earlier release, or before `reprise cluster finalize` ended the upgrade"
     host.tell("remark", name=f"{option} is refused only because {why}; a job that begins after that can use it")
 
 
-def adding(*names: str) -> Callable[[T], T]:
-    """Goes below ``@dataclass``. In the earlier edition, those fields keep their defaults and are never listed."""
+def adding(*names: str, since: int) -> Callable[[T], T]:
+    """Goes below ``@dataclass``. In earlier editions, those fields keep their defaults and are never listed."""
 
     def without(kind: T) -> T:
-        if IS_EARLIER:
+        if is_before(since):
             kind.__annotations__.update(dict.fromkeys(names, InitVar))
         return kind
 

@@ -108,7 +108,7 @@ class ScriptSession(Session):
 
     @property
     def _keeps_time(self) -> bool:
-        return not edition.IS_EARLIER
+        return not edition.is_before(2)
 
     def _presences(self) -> list[tuple[float, float]]:
         """It frees the device while the script is interrupted."""

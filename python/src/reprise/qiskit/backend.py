@@ -261,7 +261,7 @@ class RepriseBackend(BackendV2):
         check_routing(circuit, lambda: self._description.coupling_map is not None)
 
     def _exporting(self) -> AbstractContextManager[None]:
-        return natives.offered(() if edition.IS_EARLIER else {name for each in self._devices for name in each.gates})
+        return natives.offered(() if edition.is_before(1) else {name for each in self._devices for name in each.gates})
 
     def _tagged(self, tags: Tags) -> Self:
         if not (added := named_tags(tags)):

@@ -51,7 +51,7 @@ class Readout:
                     "signal, too little to correct"
                 )
                 advice = "use the job's reanalyse, with a calibration of more shots or with measure_mitigation=False"
-                if edition.IS_EARLIER:
+                if edition.is_before(1):
                     raise CannotRun(f"{problem}; {advice}")
                 warnings.warn(f"{problem}, so the estimates that need them are NaN; {advice}", stacklevel=2)
                 return math.nan

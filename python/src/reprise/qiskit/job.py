@@ -28,7 +28,7 @@ def _is_or_names(status: JobStatus, other: object) -> Any:
 
 # IBM's jobs give a status as its name, and Qiskit's as a member, which programs compare with `is`. Only the member
 # itself can pass both tests. It hashes as its name already (journal/bugs/a-status-did-not-equal-its-name.md).
-if not edition.IS_EARLIER:
+if not edition.is_before(1):
     JobStatus.__eq__ = _is_or_names
 
 

@@ -95,7 +95,7 @@ class Planner:
                 warnings.warn(f"the options of {name} have no effect without {switch}", stacklevel=4)
 
     def plan(self, n: int, pub: EstimatorPub) -> tuple[Json, list[Command]]:
-        if pub.circuit.data and pub.circuit.data[-1].name == "measure" and not edition.IS_EARLIER:
+        if pub.circuit.data and pub.circuit.data[-1].name == "measure" and not edition.is_before(2):
             problem = "a circuit ends with measurements, so its estimates are of the collapsed state"
             warnings.warn(f"{problem}; if that is not meant, use remove_final_measurements()", stacklevel=1)
         precision, twirls, shots = self._shots(n, pub.precision)
@@ -140,7 +140,7 @@ class Planner:
 
     def _stated_shots(self) -> int:
         of_twirls, default = stated_shots(self._options.twirling) * self._twirls, self._options.default_shots or 0
-        return (default or of_twirls) if edition.IS_EARLIER else (of_twirls or default)
+        return (default or of_twirls) if edition.is_before(2) else (of_twirls or default)
 
     def _amplified(self, circuit: QuantumCircuit) -> tuple[list[QuantumCircuit], list[float]]:
         if not self.mitigation.zne_mitigation:

@@ -88,7 +88,7 @@ def _lacking(default: object, advice: str) -> Any:
 
 def _newer(option: Any, advice: str) -> Any:
     """A script that began when the option was refused must be refused again."""
-    if not edition.IS_EARLIER:
+    if not edition.is_before(2):
         return option
     return field(default=option.default, metadata=_lacking(option.default, advice).metadata | {"is_newer": True})
 

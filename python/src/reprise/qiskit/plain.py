@@ -70,7 +70,7 @@ def plain_text(circuit: QuantumCircuit) -> str | None:
             if not isinstance(each.operation, _OTHERS.get(each.name, ())) or not each.qubits:
                 return None
         elif (name := each.name) not in _INCLUDED and name not in gates:
-            if edition.IS_EARLIER or not (definition := _definition_of(name)):
+            if edition.is_before(1) or not (definition := _definition_of(name)):
                 return None
             gates[name] = definition.name
             blocks |= definition.blocks

@@ -136,7 +136,7 @@ def _ways(given: Iterable[object], coerced: Iterator[Pub]) -> Iterator[Iterable[
     A generator may change its circuit for the next pub, so only a list's are stacked.
     """
     pubs: Iterable[Pub] = coerced
-    if isinstance(given, Sequence) and not edition.IS_EARLIER:
+    if isinstance(given, Sequence) and not edition.is_before(1):
         pubs = list(coerced)
         if len(fewer := list(stacked(pubs))) < len(pubs):
             yield fewer
@@ -326,7 +326,7 @@ class Estimator(_Primitive, BaseEstimatorV2):
         if not self.backend._may_place_qubits():
             return self.backend
         named = self.devices if isinstance(self.devices, Sequence) else ()
-        return None if edition.IS_EARLIER else self.backend._without_placing(named)
+        return None if edition.is_before(1) else self.backend._without_placing(named)
 
     def _plan(self, planner: Planner, n: int, pub: EstimatorPub) -> _Planned:
         if planner.mitigates and pub.circuit.layout is None and not self._for_unplaced():

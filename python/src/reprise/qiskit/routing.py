@@ -29,7 +29,7 @@ def check_routing(circuit: QuantumCircuit, is_coupled: Callable[[], bool]) -> No
         advice = "put a barrier between them, or use two bits, and transpile it again"
     else:
         return
-    refuse(CannotRun(f"circuit {circuit.name!r} was routed, and Qiskit's routing {problem}; {advice}"))
+    refuse(CannotRun(f"circuit {circuit.name!r} was routed, and Qiskit's routing {problem}; {advice}"), since=1)
 
 
 def _blocks(instruction: CircuitInstruction) -> tuple[QuantumCircuit, ...]:

@@ -6,8 +6,8 @@ from dataclasses import replace
 from .._script import edition
 from ..session import Command
 
-# The earlier edition sent whatever fitted a command as it was.
-_LONGEST = (4 << 20) - (64 << 10) if edition.IS_EARLIER else 256 << 10
+# Edition 0 sent whatever fitted a command as it was.
+_LONGEST = (4 << 20) - (64 << 10) if edition.is_before(1) else 256 << 10
 
 _TURN = r"U\((?:e0\d+|0| \+ |, )+\) [^;\n]+;\n"
 _TWIRLED = re.compile(

@@ -13,7 +13,7 @@
 //	go test ./test/golden -run 'TestCorpus/semantics1/grid/calendar$' -records -v
 //
 // testdata/folders holds the whole folder of a stopped cluster, but for its
-// credentials, with evidence files. The command in mutate tests the corpus itself.
+// credentials, with evidence files, and testdata/stalled the archive of one that died beside a stalled lane. The command in mutate tests the corpus itself.
 //
 // A failure here means that a stored format or the semantics have changed. Once a
 // version is released its fixtures never change, and frozen_test.go pins them: raise the version,

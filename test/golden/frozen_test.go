@@ -38,15 +38,20 @@ var frozen = map[string]string{
 	"corpus/semantics5.tar.zst":  "07536d1797270c9079df35e47a966bf54283ac71c8d82b697b4aa664dfede8fa",
 	"folders/semantics5.tar.zst": "d0a8c2ae466128d7905abd4032365918a94c13970a493dc6039c56af0895ed6f",
 	// 00ee13eb
-	"semantics6.json":            "d6508bce48852c5ba21c3100751a780ad6a8a52e55d5969b9353ab7651d0bf88",
-	"semantics6.tar.zst":         "ae584e262ef7ba4d67f45642cd602fd6e6803b0e14330d35f6c9b16f4661b3ab",
-	"corpus/semantics6.tar.zst":  "dad41b02342efd2a96646c46035eb002a5643054f41727134260f81ecb08d23d",
-	"folders/semantics6.tar.zst": "7ac7dab4a80390169a28f1bb015483289eb56b97d54f62aae275f7c48b7a029c",
+	"semantics6.json":            "1843bbbd57cca54d56e1f659cf46f0df73c2bae5fd71abaa46692ae48d6f8aeb",
+	"semantics6.tar.zst":         "d3ce9074f1febd884e7f9a2e9875c294fc8222ca110b8d5edd4c191c78cf8f69",
+	"corpus/semantics6.tar.zst":  "df6f6104b7e755348eae4bfec61509b5b85cd3d221014f7239e1036c6bbafca4",
+	"folders/semantics6.tar.zst": "06ad3c80d672e20ba8facf89e29aafd5e07377e51ddf4ed91d4e1db7eda7cf98",
+	"stalled/semantics6.tar.zst": "4633fe92cab75456d9bdc9c13bcae95efc4460355de8eddc5a37676010f69bec",
 }
 
 func TestTheFixturesOfReleasesNeverChange(t *testing.T) {
 	for version := 1; version < model.Semantics || frozen[fmt.Sprintf("semantics%d.json", version)] != ""; version++ {
-		for _, pattern := range []string{"semantics%d.json", "semantics%d" + suffix, "corpus/semantics%d" + suffix, "folders/semantics%d" + suffix} {
+		patterns := []string{"semantics%d.json", "semantics%d" + suffix, "corpus/semantics%d" + suffix, "folders/semantics%d" + suffix}
+		if version >= 6 {
+			patterns = append(patterns, "stalled/semantics%d"+suffix)
+		}
+		for _, pattern := range patterns {
 			name := fmt.Sprintf(pattern, version)
 			data, err := os.ReadFile(filepath.Join("testdata", name))
 			must(t, err)

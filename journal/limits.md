@@ -17,13 +17,13 @@ Problems that only delay or refuse work are in [workarounds](workarounds.md). [C
 | A booking that survives a recovery or restore [runs whatever its job sends](restore-keeps-the-calendar.md#what-remains). It can repeat work that the job did early in the lost history, and it runs even if the job was cancelled there. | Ask owners to check their bookings, and cancel those that are no longer wanted. |
 | Checkpoints that the first three releases stored [are loaded without a check](#a-checkpoint-of-the-first-three-releases), so damage in one goes unnoticed. | Run `reprise replay` from the beginning while the old history is still kept. |
 | After someone leaves, their running jobs and schedules [go on charging their project](#a-leaver-who-never-calls-again). | Run `reprise token revoke --user NAME`. |
-| If the clocks of most journal nodes are ahead when the cluster starts, it [believes them](#clocks-that-are-ahead-at-a-start). Windows then end early. By reading, a new agent may wait only 16 s for equipment whose provider states no `stops_within`, which has no test. | Check the clocks before a start. |
+| If the clocks of most journal nodes are ahead when the cluster starts, it [believes them](#clocks-that-are-ahead-at-a-start). Windows then end early. | Check the clocks before a start. |
 
 ### For providers
 
 | What can happen | What to do |
 |---|---|
-| Equipment that goes on past the end of its window, or for longer than its `stops_within`, [can still be busy](#a-frozen-agent) when the next agent sends commands. | State `stops_within` truthfully, and have the equipment [refuse an old agent](../docs/providers.md#crashes-and-upgrades). |
+| Equipment that goes on for longer than its `stops_within`, or without one for over 5 s past its window, [can still be busy](#a-frozen-agent) when the next agent sends commands. | State `stops_within` truthfully, and have the equipment [refuse an old agent](../docs/providers.md#crashes-and-upgrades). |
 | An agent notes in a file in `/dev/shm` [which commands it has begun](bugs/a-command-that-never-began-was-unknown.md). If someone overwrites that file with an older version, a command can run twice. | Never restore that file. It is safe for it to be missing. |
 
 ### For researchers who resume scripts
@@ -192,7 +192,7 @@ In one run, a cluster is founded, or starts after a stop, at the time that all i
 **The proof needs every clock to be wrong, but a majority of lane 0's is enough.** Workers' and agents' clocks only break a tie, and a founding does not compare the operator's.
 Up to what length of a stop the clocks are believed is a choice. So is the 1% at which logical time then comes back: it cannot go back, and every timer and window stretches by as much as it slows.
 
-Windows end by those dates too. So where a provider states no `stops_within`, a successor that waits for a window's end may then [wait only 16 s](bugs/a-leap-of-time-let-two-agents-drive-one-device.md#what-is-left).
+Windows end by those dates too, but [no wait for a lost agent's equipment](bugs/a-device-at-work-counted-as-idle.md) does.
 
 ## Two clocks
 

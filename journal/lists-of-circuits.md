@@ -35,11 +35,12 @@ made a resumed script's names differ. The counter is put back, and a script of t
 |---|---|---|
 | Who forms a job? | The kit, from the rest of a sweep and the commands that wait, once none has come for 10 ms | The session: it would need a new kind of command. |
 | How does a session know how many to send? | An outcome's key says. | The device's description: a script would have to record one more call, and raw sessions never ask. |
-| What keeps each circuit to one run? | The agent counts the waiting commands as begun before the job starts. It then hands each to the kit as soon as it is next, even while it stops, and the kit has its result. | Reading ahead without telling the agent: a stop or a crash would have called them never begun. |
-| How large is a job? | What fits nine tenths of the window's rest, by the target's durations or the last job's pace. With neither, 64 circuits. After a job that its window cut off, an eighth. | Always `max_circuits`: slow circuits without durations would never finish. |
+| What keeps each circuit to one run? | The agent notes the waiting commands as begun before the job starts. One task then answers them all, and each outcome says whether the next command was in its job. Only the device's own shorter list gives a command back. | Reading ahead without telling the agent: a stop or a crash would have called them never begun. Starting each in its turn, to fetch its result: [turns end with the window](bugs/a-lists-results-were-thrown-away.md). |
+| May commands that `follow` share a job? | Only if they say `joins`, as a session's do. | Always: [they ran after a failure](bugs/a-verdict-on-the-last-command-was-lost.md). Never: sessions would lose their lists. Sessions that do not follow: a command would overtake one that is split. |
+| How large is a job? | What the same part's last job shows to fit four fifths of the window's rest. Two jobs of different sizes show which share of the time is fixed, and that is trusted up to four times the size. After a single circuit, two are tried. With nothing seen, 12. After a cut, a quarter. | Always `max_circuits`: slow circuits without durations would never finish. [One pace for the device](bugs/another-jobs-pace-wasted-every-turn.md). Time in proportion alone: a queue of half a window would never get a list. |
 
 A circuit that cannot be prepared ends the job before it, and fails in its own turn. If the job itself fails, all its circuits get that error. A backend whose `max_circuits` is `None` still gets single circuits, as
-it may take no list. One corrected value now takes 2 jobs.
+it may take no list.
 
 ## Measured
 

@@ -62,6 +62,8 @@ type Command struct {
 	packing *runner.Row
 	// laterRows are those of its sweep, if any.
 	laterRows iter.Seq[*Command]
+	// needsLaterRows says that its result is lost unless they finish too.
+	needsLaterRows bool
 	// lostShot says why a shot could not be reported. It is the command's outcome, whatever Run returns.
 	lostShot error
 }
@@ -167,6 +169,7 @@ func (c *Command) Sampled(shots []string) (any, error) {
 	if len(shots) != c.Shots {
 		return nil, fmt.Errorf("the device took %d of %d shots", len(shots), c.Shots)
 	}
+	runner.Returned(c.task.Context())
 	var seen runner.Tally
 	for i, bits := range shots {
 		if !seen.Add(bits) && !c.Stream {
@@ -186,9 +189,6 @@ func (dev *device) execute(t *runner.Task) (outcome []byte, err error) {
 	defer dev.watchOverrun(t.Context())()
 	r, err := t.Request()
 	if err != nil {
-		return nil, err
-	}
-	if err := t.CheckTurn(r); err != nil && !dev.hasRun(rowID(idOf(t), r, 0)) {
 		return nil, err
 	}
 	if r.IsSweep() {

@@ -64,10 +64,10 @@ type device struct {
 	// queued is the window whose command has waited for another's since queuedAt, if any. Only the agent's thread uses them.
 	queued   *agent.Window
 	queuedAt model.Time
-	// ahead has, by id, the circuits that have run before their turns, and shotTook the seconds of each shot in the latest such job.
-	// Only the running command uses them.
-	ahead    map[string]finished
-	shotTook float64
+	// ahead has, by id, the circuits that the task aheadOf has run before their turns. Only the running command uses these.
+	ahead   map[string]finished
+	aheadOf *runner.Task
+	paces   paces
 }
 
 type status struct {
@@ -94,17 +94,22 @@ func checkDevices(devices []Device) error {
 	return nil
 }
 
+func describe(provider string, devices []Device) (descriptions []*reprisev1.Device) {
+	for _, dev := range devices {
+		descriptions = append(descriptions, &reprisev1.Device{Name: provider + "/" + dev.Name, Provider: provider, Domain: dev.Domain, Size: uint32(dev.Size)})
+	}
+	return descriptions
+}
+
 func newDriver(ctx context.Context, provider string, devices []Device, log *slog.Logger) (*driver, error) {
 	if err := checkDevices(devices); err != nil {
 		return nil, err
 	}
 	d := &driver{}
-	var descriptions []*reprisev1.Device
 	for _, dev := range devices {
 		d.devices = append(d.devices, &device{Device: dev, log: log.With("device", dev.Name), checking: make(chan struct{}, 1), calls: make(chan struct{}, maxChecks)})
-		descriptions = append(descriptions, &reprisev1.Device{Name: provider + "/" + dev.Name, Provider: provider, Domain: dev.Domain, Size: uint32(dev.Size)})
 	}
-	d.Driver = runner.New(provider, descriptions)
+	d.Driver = runner.New(provider, describe(provider, devices))
 	ctx, d.stop = context.WithCancel(ctx)
 	// No command may come before the first description, which decides whether it fits. A device that gives none starts down.
 	var first sync.WaitGroup
@@ -224,8 +229,13 @@ func (dev *device) check(ctx context.Context) bool {
 
 // ask calls Check, and gives up on one that ignores its context.
 func (dev *device) ask(ctx context.Context) (Status, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, checkPatience, fmt.Errorf("it has not answered for %v", checkPatience))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if runner.SleepAwake(checkPatience, ctx.Done()) {
+			cancel(fmt.Errorf("it has not answered for %v", checkPatience))
+		}
+	}()
 	select {
 	case dev.calls <- struct{}{}:
 	case <-ctx.Done():
@@ -258,9 +268,7 @@ func (dev *device) watchOverrun(abandoned context.Context) (returned func()) {
 			return
 		case <-abandoned.Done():
 		}
-		select {
-		case <-over:
-		case <-time.After(stopPatience):
+		if runner.SleepAwake(stopPatience, over) {
 			cause := fmt.Errorf("a command has not stopped %v after its window", stopPatience)
 			dev.log.Warn("the device is down", "cause", cause)
 			dev.kept.Store(&cause)
@@ -283,6 +291,9 @@ func (dev *device) fail(cause error) {
 func (dev *device) run(t *runner.Task) {
 	dev.user.Store(t.Command.Window)
 	defer dev.user.Store(nil)
+	if dev.aheadOf != t {
+		dev.ahead, dev.aheadOf = nil, nil
+	}
 	outcome, err := dev.execute(t)
 	if err == nil {
 		t.Answer(model.FlagLast|model.FlagJSON, max(dev.Together, 0), outcome) // The key tells a session how many to send.
@@ -292,11 +303,12 @@ func (dev *device) run(t *runner.Task) {
 		return // It may have run.
 	}
 	ofJob, isOfJob := errors.AsType[jobError](err)
-	if t.Work().Err() != nil || ofJob.stopped {
+	isBesideResults := t.Delivers() && (isOfJob || t.GoesOn())
+	if ofJob.stopped || t.Work().Err() != nil && !isBesideResults {
 		t.Answer(model.FlagLast|model.FlagTimeout, 0, nil)
 		return
 	}
-	if isOfJob || errors.Is(err, runner.ErrPassedOver) {
+	if isOfJob || isBesideResults {
 		t.Fail(err)
 		return
 	}

@@ -27,10 +27,11 @@ type Config struct {
 	// Node is the agent's name, such as agent-3. Its certificate names the provider.
 	Node string
 	// Standby leaves the devices to any other process that serves as this agent, and takes over when that dies or hands over.
-	// Until then neither Run nor Check is called. Without it, such a process is asked to hand over.
+	// Until then neither Run nor Check is called. It is refused if that process has a device which this one lacks.
+	// Without Standby, such a process is asked to hand over.
 	Standby bool
-	// StopsWithin is how long the equipment may go on after Run's context ends, or this process dies. A successor waits for that, but never
-	// past the window's end. With 0 it waits for that end, so after a crash the device is idle for the rest of an open window.
+	// StopsWithin is how long the equipment may go on after Run's context ends, or this process dies. A successor waits for the longer
+	// of its own and its predecessor's. With 0 in either it also waits for the window's end, so after a crash the device is idle for the rest of an open window.
 	StopsWithin time.Duration
 	// Release names the provider's build in `reprise cluster`.
 	Release string
@@ -62,7 +63,8 @@ type Device struct {
 	// Together is how many circuits RunTogether takes as one job. It is for equipment on which each job has a cost, and 0 means none.
 	Together int
 	// RunTogether stands in for Run if several circuits are next, with the same Shots and Stream, and should fit the window. It may only
-	// read them. It runs the first so many, and gives each of those a result. An error says that the first has failed, and that none has run.
+	// read them. It runs the first so many, and gives each of those a result. That says that the rest have not run, so they come again.
+	// With no result at all, the first half come again, down to one for Run. An error or a panic fails them all, since any may have run.
 	RunTogether func(context.Context, []*Command) ([]Result, error)
 }
 
@@ -99,6 +101,7 @@ func Serve(ctx context.Context, c Config, devices ...Device) error {
 	return node.Run(ctx, node.Options{
 		Cluster: cluster, ID: id, Release: c.Release, Log: c.Log, Standby: c.Standby,
 		StopsWithin: cmp.Or(c.StopsWithin, stopPatience), MayNotStop: c.StopsWithin == 0,
-		Driver: func(provider string) (agent.Driver, error) { return newDriver(ctx, provider, devices, c.Log) },
+		Devices: func(provider string) []*reprisev1.Device { return describe(provider, devices) },
+		Driver:  func(provider string) (agent.Driver, error) { return newDriver(ctx, provider, devices, c.Log) },
 	})
 }

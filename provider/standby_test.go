@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ const runsThree = `
 def use():
     window = book("mint/dial", 600.0)
     for i in range(3):
-        run(window, {}, shots = 1, wait = False)
+        run(window, {}, shots = 1, wait = False, follows = True)
     return [m.error or m.value for m in [recv(kind = "result") for i in range(3)]]
 
 def main(args):
@@ -46,16 +47,20 @@ func TestAKitsStandbyTouchesNothingUntilTheDrainedHolderHasFinished(t *testing.T
 			return "the agent is not " + state.String(), err
 		}))
 	}
-	serve := func(device provider.Device) {
+	standBy := func(name string, device provider.Device) <-chan error {
 		machine := t.TempDir()
 		must(0, os.CopyFS(filepath.Join(machine, "credentials"), os.DirFS(c.Resolve("credentials"))))
 		must(0, os.WriteFile(filepath.Join(machine, "reprise.toml"), must(os.ReadFile(c.Path())), 0o600))
-		device.Name, device.Domain, device.Size = "dial", reprisev1.Domain_DOMAIN_ANALOG, 1
+		device.Name, device.Domain, device.Size = name, reprisev1.Domain_DOMAIN_ANALOG, 1
 		done := make(chan error)
 		go func() {
 			config := provider.Config{Cluster: filepath.Join(machine, "reprise.toml"), Node: "agent-7", Standby: true, Log: slog.New(slog.DiscardHandler)}
 			done <- provider.Serve(t.Context(), config, device)
 		}()
+		return done
+	}
+	serve := func(device provider.Device) {
+		done := standBy("dial", device)
 		t.Cleanup(func() { must(0, <-done) })
 	}
 
@@ -69,6 +74,14 @@ func TestAKitsStandbyTouchesNothingUntilTheDrainedHolderHasFinished(t *testing.T
 		return "holder", ctx.Err()
 	}})
 	awaitHolding(reprisev1.Holding_STATE_HOLDING, 0)
+	select {
+	case err := <-standBy("knob", provider.Device{Run: func(context.Context, *provider.Command) (any, error) { return 0, nil }}):
+		if err == nil || !strings.Contains(err.Error(), "lacks mint/dial") {
+			t.Errorf("a standby without the holder's device ended with %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("a standby without the holder's device was not refused")
+	}
 	var touched atomic.Bool
 	serve(provider.Device{
 		Run:   func(context.Context, *provider.Command) (any, error) { return "standby", nil },

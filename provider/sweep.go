@@ -11,13 +11,20 @@ import (
 // sweep hands each row to Run as a command of its own, so that a provider needs to know nothing of sweeps.
 func (dev *device) sweep(t *runner.Task, whole runner.Request) (outcome []byte, err error) {
 	circuit := templateOf(whole.Program)
+	count, _ := whole.Inputs.Rows() // Sweep refuses those that have none.
 	return t.Sweep(whole, func(number int, r runner.Request) (*runner.Row, error) {
 		c := circuit.fill(dev.command(t, r))
-		c.ID, c.laterRows = rowID(c.ID, whole, number), dev.rowsFrom(t, whole, number+1)
+		c.placeIn(whole, number, count)
+		c.laterRows = dev.rowsFrom(t, whole, number+1)
 		row, err := dev.runRow(c, r)
 		t.RowsAhead.Store(dev.hasRun(rowID(idOf(t), whole, number+1)))
 		return row, err
 	}, func(number int, row []byte) { t.Answer(model.FlagJSON, number, row) })
+}
+
+// placeIn makes a command one of so many rows of a request.
+func (c *Command) placeIn(whole runner.Request, number, count int) {
+	c.ID, c.needsLaterRows = rowID(c.ID, whole, number), !whole.Stream && number+1 < count
 }
 
 func rowID(command string, whole runner.Request, number int) string {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/device/qasm"
@@ -11,19 +12,15 @@ import (
 )
 
 // A device that takes many circuits as one job gets the next rows and waiting commands with the one whose turn it is.
-// Their results are kept until their own turns come, which is at once. journal/lists-of-circuits.md has the reasons.
+// The task of that one passes on all their results, in order. journal/lists-of-circuits.md has the reasons.
 
 const (
 	// A job is begun once no more commands have come for quietBeforeJob.
 	quietBeforeJob = 10 * time.Millisecond
-	// firstJobCircuits bounds a job while nothing says how long a circuit takes.
-	firstJobCircuits = 64
 	// A circuit whose result could have over sharedBytes runs alone, since it may have to be split. A job's shots have jobBits at most.
 	sharedBytes, jobBits = 3 << 19, 1 << 27
 	// bitsOfShot is what a shot counts for besides its own.
 	bitsOfShot = 16
-	// After a job that its window has cut off, the next is smaller by this factor.
-	shrinkage = 8
 )
 
 // Result is what became of one of the circuits that ran together: its shots, as for [Command.Sampled], or an error.
@@ -38,12 +35,14 @@ type finished struct {
 	status *status
 }
 
-// jobError is the error of a circuit that was not the first of its job. The first has had the device checked.
+// jobError is the error of a circuit in a job. It is no reason to check the device: another has succeeded, or the first has had that done.
 type jobError struct {
 	error
 	// stopped says that the job had been told to stop.
 	stopped bool
 }
+
+var errUnanswered = errors.New("the device gave no result for the job that this circuit was in")
 
 // rowsFrom yields a request's circuits from a row on.
 func (dev *device) rowsFrom(t *runner.Task, whole runner.Request, first int) iter.Seq[*Command] {
@@ -56,7 +55,7 @@ func (dev *device) rowsFrom(t *runner.Task, whole runner.Request, first int) ite
 				r.Inputs, r.Stream = qasm.Inputs{Fixed: whole.Inputs.Row(number)}, whole.Packed
 			}
 			c := circuit.fill(dev.command(t, r))
-			if c.ID = rowID(c.ID, whole, number); !yield(c) {
+			if c.placeIn(whole, number, count); !yield(c) {
 				return
 			}
 		}
@@ -65,9 +64,11 @@ func (dev *device) rowsFrom(t *runner.Task, whole runner.Request, first int) ite
 
 // job is the circuits that are to run together, and what they take.
 type job struct {
-	circuits    []*Command
-	shots, bits int
-	seconds     float64
+	circuits []*Command
+	load     load
+	bits     int
+	// seconds is the least, by the device's target.
+	seconds float64
 }
 
 // add reports whether a circuit is like the others, and leaves them time and room.
@@ -80,13 +81,13 @@ func (j *job) add(c *Command) bool {
 	if err != nil || c.Shots != first.Shots || c.Stream != first.Stream || len(j.circuits) == dev.Together {
 		return false
 	}
-	bits, seconds := c.Shots*(circuit.Bits+len(circuit.Registers)+bitsOfShot), float64(c.Shots)*max(c.leastShotSeconds(dev.status.Load().target), dev.shotTook)
-	isUnknown := seconds == 0 && len(j.circuits) == firstJobCircuits
+	bits, seconds := c.Shots*(circuit.Bits+len(circuit.Registers)+bitsOfShot), float64(c.Shots)*c.leastShotSeconds(dev.status.Load().target)
 	isLarge := bits > sharedBytes && (!c.Stream || bits/4 > sharedBytes) // Shots are packed four bits to a byte.
-	if isUnknown || isLarge || j.bits+bits > jobBits || j.seconds+seconds > 0.9*c.task.Left().Seconds() {
+	load, left := j.load.with(c), c.task.Left().Seconds()
+	if isLarge || j.bits+bits > jobBits || j.seconds+seconds > 0.9*left || c != first && !dev.paces.of(c).allows(load, left) {
 		return false
 	}
-	j.circuits, j.shots, j.bits, j.seconds = append(j.circuits, c), j.shots+c.Shots, j.bits+bits, j.seconds+seconds
+	j.circuits, j.load, j.bits, j.seconds = append(j.circuits, c), load, j.bits+bits, j.seconds+seconds
 	return true
 }
 
@@ -100,60 +101,108 @@ func (j *job) addAll(circuits iter.Seq[*Command]) bool {
 }
 
 // gather returns a circuit with those that may run with it, in order.
-func (dev *device) gather(first *Command) (j job) {
-	if dev.Together < 2 || !j.add(first) || first.laterRows != nil && !j.addAll(first.laterRows) {
-		return j
+func (dev *device) gather(first *Command) []*Command {
+	var j job
+	if dev.Together < 2 || !j.add(first) {
+		return []*Command{first}
+	} else if first.laterRows != nil && !j.addAll(first.laterRows) {
+		return j.circuits
 	}
-	own, joined := j, 0
-	for _, next := range first.task.Waiting(dev.Together-len(j.circuits), quietBeforeJob) {
-		had := len(j.circuits)
-		r, err := next.Request()
-		whole := err == nil && j.addAll(dev.rowsFrom(next, r, 0))
-		if len(j.circuits) == had {
-			break
-		} else if joined++; !whole {
+	own, waiting := j.circuits, first.task.Waiting(dev.Together-len(j.circuits), quietBeforeJob)
+	for _, next := range waiting {
+		if r, err := next.Request(); err != nil || !r.MayShareAJob() || !j.addAll(dev.rowsFrom(next, r, 0)) {
 			break
 		}
 	}
-	if joined > 0 && !first.task.Join(joined) {
+	if joined := laterCommands(j.circuits); joined > 0 && !first.task.Join(waiting[:joined]) {
 		return own
 	}
-	return j
+	return j.circuits
+}
+
+// laterCommands counts those to which the circuits belong, but for the first's.
+func laterCommands(circuits []*Command) (count int) {
+	for i := 1; i < len(circuits); i++ {
+		if circuits[i].task != circuits[i-1].task {
+			count++
+		}
+	}
+	return count
 }
 
 // runFirst runs a circuit whose turn it is, and with it any others that the device can take.
 func (dev *device) runFirst(c *Command, under *status) (any, error) {
-	t, j := c.task, dev.gather(c)
-	if t.AwaitNews(t.Work()); t.Work().Err() != nil {
-		return nil, t.Work().Err()
-	}
-	began := time.Now()
-	if len(j.circuits) < 2 {
-		value, err := dev.Run(t.Work(), c)
-		if err == nil { // A job's own cost is in that, so it can only show that circuits have become quicker.
-			dev.shotTook = min(dev.shotTook, time.Since(began).Seconds()/float64(c.Shots))
+	t := c.task
+	for circuits := dev.gather(c); ; circuits = circuits[:len(circuits)/2] {
+		last := circuits[len(circuits)-1]
+		t.Calling(last.task == t && last.needsLaterRows)
+		if t.AwaitNews(t.Work()); t.Work().Err() != nil {
+			t.KeepJoined(0)
+			return nil, t.Work().Err()
 		}
-		return value, err
+		if t.KeepJoined(laterCommands(circuits)); len(circuits) == 1 {
+			return dev.runAlone(c)
+		}
+		if result, ran := dev.runJob(circuits, under); ran {
+			return result.outcome(c)
+		}
 	}
+}
+
+func (dev *device) runAlone(c *Command) (any, error) {
+	began := time.Now()
+	value, err := dev.Run(c.task.Work(), c)
+	if err == nil {
+		runner.Returned(c.task.Context())
+	}
+	if err == nil && dev.Together > 1 {
+		dev.paces.of(c).saw(loadOf(c), time.Since(began).Seconds())
+	}
+	return value, err
+}
+
+// runJob returns the first circuit's result and keeps the others', unless the device says that it has run none.
+func (dev *device) runJob(circuits []*Command, under *status) (first Result, ran bool) {
+	t, began := circuits[0].task, time.Now()
 	t.Shared.Store(true)
 	defer t.Shared.Store(false)
-	results, err := dev.RunTogether(t.Work(), j.circuits)
-	if took := time.Since(began); t.Left() <= 0 && took > t.WindowLength()/2 {
-		dev.shotTook = shrinkage * took.Seconds() / float64(j.shots)
-	} else if len(results) > 0 && results[0].Err == nil {
-		dev.shotTook = took.Seconds() / float64(len(results)*c.Shots)
+	dev.keep(circuits, failures(len(circuits), jobError{error: errUnanswered}), under) // These stand if it panics.
+	results, err := dev.RunTogether(t.Work(), circuits)
+	if err != nil || len(results) > len(circuits) {
+		results = failures(len(circuits), cmp.Or(err, errors.New("the device gave more results than its job had circuits")))
 	}
-	if err != nil || len(results) == 0 || len(results) > len(j.circuits) {
-		return nil, cmp.Or(err, errors.New("the device did not give one result for each circuit that it ran"))
-	}
-	dev.ahead = map[string]finished{}
-	for i, result := range results[1:] {
-		if result.Err != nil {
-			result.Err = jobError{result.Err, t.Work().Err() != nil}
+	ranInVain := true
+	for i := len(results) - 1; i >= 0; i-- {
+		if results[i].Err == nil {
+			ranInVain = false
+		} else if i > 0 || !ranInVain {
+			results[i].Err = jobError{results[i].Err, ranInVain && t.Work().Err() != nil}
 		}
-		dev.ahead[j.circuits[i+1].ID] = finished{result, under}
 	}
-	return results[0].outcome(c)
+	if !ranInVain {
+		runner.Returned(t.Context())
+	}
+	switch pace, took := dev.paces.of(circuits[0]), time.Since(began); {
+	case t.Left() <= 0 && ranInVain:
+		pace.sawCut(loadOf(circuits...), took.Seconds())
+	case !ranInVain && !slices.ContainsFunc(results, func(r Result) bool { return r.Err != nil }):
+		pace.saw(loadOf(circuits[:len(results)]...), took.Seconds())
+	}
+	if dev.keep(circuits[:len(results)], results, under); len(results) == 0 {
+		return Result{}, false
+	}
+	t.KeepJoined(laterCommands(circuits[:len(results)]))
+	return results[0], true
+}
+
+func failures(count int, err error) []Result { return slices.Repeat([]Result{{Err: err}}, count) }
+
+// keep holds the results of a job's later circuits for their turns.
+func (dev *device) keep(circuits []*Command, results []Result, under *status) {
+	dev.ahead = map[string]finished{}
+	for i := 1; i < len(circuits); i++ {
+		dev.ahead[circuits[i].ID], dev.aheadOf = finished{results[i], under}, circuits[0].task
+	}
 }
 
 func (r Result) outcome(c *Command) (any, error) {

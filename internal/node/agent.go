@@ -65,13 +65,17 @@ type agentProcess struct {
 }
 
 func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, members *access.Members, fs disk.FS) error {
-	if o.Driver == nil { // A wrong configuration must not wait for the takeover. Simulated devices hold nothing until they run.
-		if _, err := o.newDriver(credentials.Provider); err != nil {
-			return err
-		}
-	}
 	p := agentProcess{Options: o, credentials: credentials, members: members, fs: fs}
 	candidate := agent.Candidate{Release: o.Release, Insists: !o.Standby}
+	if o.Driver == nil { // A wrong configuration must not wait for the takeover. Simulated devices hold nothing until they run.
+		driver, err := o.newDriver(credentials.Provider)
+		if err != nil {
+			return err
+		}
+		_, candidate.Devices = driver.Describe()
+	} else if o.Devices != nil {
+		candidate.Devices = o.Devices(credentials.Provider)
+	}
 	candidate.Machine, _ = os.Hostname() // It is only shown.
 	if trace, err := o.ownTrace(); err == nil {
 		p.trace, candidate.Ended = trace, trace.Left().GetIncarnation()

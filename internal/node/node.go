@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
@@ -57,6 +58,8 @@ type Options struct {
 	Metrics string
 	// Driver, if set, makes an agent's devices, in place of the simulated ones in the configuration.
 	Driver func(provider string) (agent.Driver, error)
+	// Devices, if set, names those without calling any.
+	Devices func(provider string) []*reprisev1.Device
 	// Standby has an agent leave its devices to any other process that has them. StopsWithin and MayNotStop are as in an agent.Start.
 	Standby     bool
 	StopsWithin time.Duration

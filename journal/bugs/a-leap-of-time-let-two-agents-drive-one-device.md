@@ -28,6 +28,6 @@ Every seed now demands that logical time gain on true time only at marked seals.
 
 ## What is left
 
-Equipment without a stated `stops_within` is waited for until its window's end. Only 16 s of that are carried over a leap, which covers the 5 s that `Run` has to return. Clocks that are ahead [cannot be told from a stop](../limits.md#clocks-that-are-ahead-at-a-start), so carrying it all would take the next morning's bookings after each power cut in a long window.
+Only 16 s of the wait for a window's end were at first carried over a leap. [Now all of it is](a-device-at-work-counted-as-idle.md).
 
 In 200 random seeds no successor had a window inside a prolonged wait, so only the scripted tests reach that case. The refund for such a window says that news did not reach the agent, which is not the cause.

@@ -63,13 +63,15 @@ type command struct {
 type answer struct {
 	ID   uint64                     `json:"id"`
 	Shot map[string]json.RawMessage `json:"shot"`
-	Done bool                       `json:"done"`
+	// Returned says that the device has given results, which the next lines pass on.
+	Returned bool `json:"returned"`
+	Done     bool `json:"done"`
 	// A run ends with one of these.
 	Error       string          `json:"error"`
 	ShotSeconds float64         `json:"shot_seconds"`
 	Sampled     []string        `json:"sampled"`
 	Outcome     json.RawMessage `json:"outcome"`
-	// Results has one of those for each command that ran, if there were others.
+	// Results has one of those for each command that ran, if there were others. An error in its place is that of them all.
 	Results []answer `json:"results"`
 	// A check that passes gives these. One that it leaves out stays as it was.
 	Target   json.RawMessage `json:"target"`
@@ -164,6 +166,7 @@ func (p *pipe) send(c call) {
 }
 
 // ask returns a call's last answer. It waits for that even after the context ends, since until then the device is busy, unless the agent is stopping.
+// A run is given up only once the agent has left, or it would hand over a device that is at work.
 func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, error) {
 	answers := &awaited{make(chan answer, 64), make(chan struct{})}
 	defer close(answers.givenUp)
@@ -181,6 +184,9 @@ func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, 
 		p.send(call{ID: c.ID, Call: "cancel"})
 	})()
 	ended, stopping := ctx.Done(), (<-chan struct{})(nil)
+	if c.command != nil {
+		ended = runner.Closing(ctx)
+	}
 	for {
 		select {
 		case <-ended:
@@ -258,6 +264,10 @@ func (r *remote) askRun(ctx context.Context, c *provider.Command, others []*comm
 		})
 	}
 	a, err := r.ask(ctx, call{Call: "run", Device: r.Name, command: r.commandOf(c), Others: others}, func(a answer) {
+		if a.Returned {
+			runner.Returned(ctx)
+			return
+		}
 		values := make(map[string]any, len(a.Shot))
 		for key, value := range a.Shot {
 			values[key] = value

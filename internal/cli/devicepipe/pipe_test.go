@@ -2,8 +2,18 @@ package devicepipe
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
+	"github.com/reprise-grid/reprise/internal/device/runner"
+	"github.com/reprise-grid/reprise/internal/node"
 )
 
 func TestOnlyAnAnswerToNoCallBreaksThePipe(t *testing.T) {
@@ -16,4 +26,25 @@ func TestOnlyAnAnswerToNoCallBreaksThePipe(t *testing.T) {
 	if err := p.read(json.NewDecoder(strings.NewReader(`{"id": 2, "done": true}`))); err == nil {
 		t.Error("an answer to a call that was never made was accepted")
 	}
+}
+
+func TestAnAbandonedRunKeepsItsDeviceUntilAStoppedAgentHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stopping := make(chan struct{})
+		p := &pipe{stopping: stopping, out: json.NewEncoder(io.Discard), open: map[uint64]*awaited{}}
+		d, window := runner.New("lab", []*reprisev1.Device{{}}), &agent.Window{End: model.Time(time.Minute)}
+		var err error
+		d.Launch(0, &agent.Command{Window: window}, func(task *runner.Task) {
+			_, err = p.ask(task.Work(), call{Call: "run", command: new(command)}, nil)
+		})
+		synctest.Wait()
+		d.Release(0, window)
+		close(stopping)
+		if synctest.Wait(); !d.Occupied(0) {
+			t.Error("the device counts as idle, though its run has not returned")
+		}
+		if d.Close(); !errors.Is(err, node.ErrDevicesLost) {
+			t.Errorf("the run ended with %v", err)
+		}
+	})
 }

@@ -48,6 +48,9 @@ func (c *Cell) issue(handle uint64, cmd *command) {
 		refusal = reprisev1.Reason_REASON_JOB_ENDED
 	case r != nil && r.state == revoked:
 		refusal = reprisev1.Reason_REASON_RESERVATION_REVOKED
+		if len(r.commands) == 0 {
+			c.noteVerdict(r, true)
+		}
 	case r == nil || !r.held():
 		refusal = reprisev1.Reason_REASON_WINDOW_ENDED
 	case r.pending() && c.lendWithoutWindow(handle, cmd):
@@ -120,8 +123,12 @@ func (c *Cell) output(r *reservation, cmd *command) *meshpb.Output {
 	return &meshpb.Output{
 		Address: model.AgentAddress(r.window.agent), Cell: uint64(c.id), Epoch: uint64(cmd.epoch), Reservation: r.id,
 		Number: cmd.number, Tag: int64(cmd.id), Payload: &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: cmd.json}},
+		AfterFailure: cmd.number == 1 && r.failed,
 	}
 }
+
+// noteVerdict keeps whether a command has failed. An agent knows that too, but not once the window has come back under another id.
+func (c *Cell) noteVerdict(r *reservation, failed bool) { r.failed = failed && c.rules.KeepsVerdicts() }
 
 // failCommands gives every open command of a reservation an error as its outcome.
 func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
@@ -130,6 +137,7 @@ func (c *Cell) failCommands(r *reservation, reason reprisev1.Reason) {
 		if cmd.promised {
 			promised = append(promised, cmd)
 		} else {
+			c.noteVerdict(r, true)
 			c.settle(cmd, c.failure(r.id, r.handle, cmd, reason))
 		}
 	}
@@ -264,6 +272,7 @@ func (c *Cell) takeShot(r *reservation, index int, receiver uint64, m *message, 
 		refusal = c.blameOverflow(content, format)
 	}
 	cmd := c.closeCommand(r, index)
+	c.noteVerdict(r, true)
 	c.settle(cmd, c.failure(r.id, r.handle, cmd, refusal))
 }
 
@@ -277,6 +286,7 @@ func (c *Cell) failUntaken(p *process) {
 		i := slices.IndexFunc(r.commands, func(cmd *command) bool { return cmd.id == m.command })
 		if i >= 0 && r.commands[i].process != p.pid && c.processes.get(r.commands[i].process) != nil {
 			cmd := c.closeCommand(r, i)
+			c.noteVerdict(r, true)
 			c.settle(cmd, c.failure(r.id, r.handle, cmd, reprisev1.Reason_REASON_NO_SUCH_PROCESS))
 		}
 	}
@@ -316,5 +326,6 @@ func (c *Cell) takeOutcome(r *reservation, index int, m *message, content []byte
 	if refusal := c.fill(m, content, format); refusal != noReason {
 		m.reason = refusal
 	}
+	c.noteVerdict(r, m.reason != noReason)
 	c.settle(cmd, m)
 }

@@ -12,7 +12,7 @@ import (
 
 // host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
 var (
-	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?, timed?")
+	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?, timed?, joins?")
 	hostBeforeTimes  = newHost(queueOptions, ", wait?", ", once?, packed?, follows?")
 	hostBeforeChains = newHost(queueOptions, ", wait?", ", once?, packed?")
 	hostBeforeQueue  = newHost("", "", "")
@@ -67,6 +67,8 @@ func newHost(moreOfBook, moreOfRefresh, moreOfRun string) *vm.Host {
 		// fails those behind it: set it if their order matters (journal/lists-of-circuits.md).
 		// timed has the agent state for how long the device works on the command. It is off, as that takes further results: set it
 		// to count or limit that time (journal/bugs/a-drain-used-up-a-jobs-time.md).
+		// joins lets a command that follows share a vendor's job with those before it. It is off, as the command then runs even if one of
+		// those fails: set it if only their order matters (journal/lists-of-circuits.md).
 		active("run", "reservation, command, shots?, inputs?, stream?, wait?"+moreOfRun, hostRun),
 	)
 }

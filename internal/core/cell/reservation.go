@@ -39,6 +39,8 @@ type reservation struct {
 
 	commands   []*command // without an outcome, oldest first
 	dispatched uint64
+	// failed says that the last command before the open ones did.
+	failed bool
 	// settings are the latest that its device has reported, or the zero value.
 	settings vm.Value
 	// noted is its device, once that is among the cell's uses with those settings. It only spares each result a look, and is not saved.

@@ -262,7 +262,12 @@ func (c *Cell) walkState(k *codec, r *reservation) {
 	if r.paused {
 		state += isPaused
 	}
-	bounded(k, &state, drafted, revoked+2*hasStanding+isPaused)
+	const hasFailed = 2 * isPaused
+	if r.failed {
+		state += hasFailed
+	}
+	bounded(k, &state, drafted, revoked+2*hasStanding+isPaused+hasFailed)
+	r.failed, state = state >= hasFailed, state%hasFailed
 	if r.paused, state = state >= isPaused, state%isPaused; state >= isBusy {
 		state -= isBusy
 		bounded(k, &r.busySince, 1, math.MaxInt64)

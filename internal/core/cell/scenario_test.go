@@ -165,6 +165,9 @@ func (s *scenario) report(requests []model.Input) {
 func (s *scenario) commandText(id model.CellID, tag int64) string {
 	for _, out := range s.outputs {
 		if out.Cell == uint64(id) && out.Reservation != 0 && out.Tag == tag {
+			if out.AfterFailure {
+				return out.Payload.GetJson() + " after a failure"
+			}
 			return out.Payload.GetJson()
 		}
 	}

@@ -74,6 +74,16 @@ func (g *Grid) Agent(node model.NodeID) Agent {
 	return known
 }
 
+// Offered returns the names and domains of an agent's devices.
+func (g *Grid) Offered(node model.NodeID) (devices []*reprisev1.Device) {
+	if a, known := g.agents.Get(node); known {
+		for _, d := range a.devices {
+			devices = append(devices, &reprisev1.Device{Name: d.name, Domain: d.domain})
+		}
+	}
+	return devices
+}
+
 // Schedule returns every window that an agent is to honour. It is empty for an unknown agent.
 func (g *Grid) Schedule(node model.NodeID) *journalpb.Schedule {
 	a, known := g.agents.Get(node)
@@ -227,8 +237,9 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 		a.forgetHandover()
 	}
 	if a.incarnation != in.source {
-		g.outwait(a, a.lastWord(in.source, start) != nil)
-		g.outwaitWindows(a, start)
+		ended := a.lastWord(in.source, start) != nil
+		g.outwait(a, ended)
+		g.outwaitEquipment(a, start, ended)
 	}
 	if losses := g.unaccounted(in.ordinal, a, a.incarnation != in.source); in.ordinal != g.omitted {
 		g.revokeAtRestart(in, a, start, losses)

@@ -40,6 +40,8 @@ type device struct {
 	doubt  doubt
 	// abandonedUntil is the end of the windows that were given up while its agent may have been at work in them, until that confirms.
 	abandonedUntil model.Time
+	// By toldBy its agent has told every command to stop whose return it has not reported. It is never while one is reported to go on.
+	toldBy model.Time
 	// Its agent may use windows that have left their places until vacatedUntil, and an earlier incarnation any until closedUntil.
 	vacatedUntil, closedUntil model.Time
 	// past has the windows that ended last, in order.

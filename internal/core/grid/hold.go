@@ -77,22 +77,10 @@ func (g *Grid) leaseEnd(a *agent) model.Time {
 // letGo returns the time by which it has told every command to stop, if it hears nothing more.
 func (g *Grid) letGo(a *agent) model.Time { return g.leaseEnd(a) + model.RunOnUnder(a.terms != nil) }
 
-func (h *hold) stopsWithin() model.Time {
-	return min(max(model.Time(h.terms.GetStopsWithin()), 0), longestStop)
-}
+func (h *hold) stopsWithin() model.Time { return stopsWithin(h.terms) }
 
-// prolongWaits follows a leap of logical time. An incarnation that hears nothing lets go by its own clock, so what was left of the wait for it is still left.
-// The rest of a wait for a window's end is not carried over, or each stop of the cluster would close devices for hours.
-func (g *Grid) prolongWaits(before model.Time) {
-	for _, d := range g.allDevices() {
-		prolong := func(wait *model.Time, until model.Time) {
-			if until > before {
-				*wait = max(*wait, g.now()+min(until-before, model.Lease+model.LongRunOn+d.agent.stopsWithin()))
-			}
-		}
-		prolong(&d.vacatedUntil, g.usedUntil(d))
-		prolong(&d.closedUntil, d.closedUntil)
-	}
+func stopsWithin(terms *journalpb.Terms) model.Time {
+	return min(max(model.Time(terms.GetStopsWithin()), 0), longestStop)
 }
 
 // Outwaits reports whether an agent must start nothing, since a leap has prolonged the wait for its predecessor into a window that it knows of.
@@ -102,27 +90,6 @@ func (g *Grid) Outwaits(node model.NodeID) bool {
 		isGranted := func(r *reservation) bool { return r.status == granted }
 		return g.now() < d.closedUntil && slices.ContainsFunc(d.appendStarting(nil, 0, min(d.closedUntil, g.announced)), isGranted)
 	})
-}
-
-// abandon notes a window in which equipment that cannot be stopped may be at work.
-func (g *Grid) abandon(r *reservation) {
-	if d := r.device; (d.agent.terms != nil || g.Rules().OutwaitsAnyPredecessor()) && g.usableUntil(r) != 0 {
-		d.abandonedUntil = max(d.abandonedUntil, r.End)
-	}
-}
-
-// outwaitWindows closes each device to the end of every window in which the last incarnation may have begun a command, if it or its successor may not stop.
-func (g *Grid) outwaitWindows(a *agent, next *journalpb.AgentStart) {
-	mayNotStop := a.terms.GetMayNotStop() || next.Terms.GetMayNotStop() || next.Claim.GetOutwaitsWindows()
-	for _, d := range a.devices {
-		if mayNotStop && !d.handedOver() {
-			for _, r := range d.appendStarting(nil, 0, g.announced) {
-				g.abandon(r)
-			}
-			d.closedUntil = max(d.closedUntil, d.abandonedUntil)
-		}
-		d.abandonedUntil = 0
-	}
 }
 
 func (d *device) handedOver() bool {
@@ -233,7 +200,7 @@ func (g *Grid) takeProgress(a *agent, w *journalpb.HandedWindow) {
 	if !held || listed || r.device.agent != a || r.Start >= g.announced {
 		return
 	}
-	a.progress = slices.Insert(a.progress, at, &journalpb.HandedWindow{Cell: w.Cell, Id: w.Id, NextCommand: w.NextCommand, Spent: w.Spent})
+	a.progress = slices.Insert(a.progress, at, &journalpb.HandedWindow{Cell: w.Cell, Id: w.Id, NextCommand: w.NextCommand, Spent: w.Spent, Succeeded: w.Succeeded})
 	if idle := r.Within(spanBetween(w.IdleSince, int64(g.now()))); w.IdleSince > 0 && idle.Length() > 0 {
 		g.refundLapse(a.leftBy, p.job, p.cell, &r.payment, idle.Length(), idle.End)
 		g.widenScope(a.leftBy, p.job, r.device, false)

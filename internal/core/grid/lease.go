@@ -179,10 +179,8 @@ func (g *Grid) heard(id uint64, a *agent, heard *journalpb.Heard) reprisev1.Reas
 		if d.doubt.epoch != 0 && epoch >= d.doubt.epoch {
 			d.doubt, d.lookAt = doubt{}, 0
 		}
-		if d.doubt.epoch == 0 {
-			d.abandonedUntil = 0
-		}
 	}
+	g.noteReturns(a, heard)
 	// Any other confirmation may have been sent long after its news came. Only the agent says which is which, or one job could delay another through it.
 	if heard.Prompt || heard.Lapse != nil {
 		g.noteDelay(a, model.Time(heard.Through))

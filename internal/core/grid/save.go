@@ -132,7 +132,7 @@ func (d *device) save(set rules.Set) *journalpb.GridDevice {
 	if d.offered != nil {
 		saved.Offered = int64(d.offered.Start)
 	}
-	saved.AbandonedUntil = int64(d.abandonedUntil)
+	saved.AbandonedUntil, saved.ToldBy = int64(d.abandonedUntil), int64(d.toldBy)
 	if d.doubt != (doubt{}) {
 		saved.Doubt = &journalpb.GridDoubt{Start: int64(d.doubt.Start), End: int64(d.doubt.End), Epoch: uint64(d.doubt.epoch), Job: uint64(d.doubt.job)}
 	}

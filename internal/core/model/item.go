@@ -31,6 +31,9 @@ const (
 // Its program hears that the window has ended, so no later command may run in it.
 const NoTimeLeft = "window_ended: "
 
+// PassedOver is the error of a command that follows one which failed.
+const PassedOver = "passed over, as the command before it failed"
+
 // EndsWindow reports whether an outcome is such an error.
 func EndsWindow(flags Flags, payload []byte) bool {
 	return flags&FlagError != 0 && bytes.HasPrefix(payload, []byte(NoTimeLeft))

@@ -41,8 +41,8 @@ func (a *Agent) receiveCommand(m *meshpb.Command) {
 		return
 	}
 	command := &Command{
-		Window: &w.Window, Number: number, Tag: m.GetTag(), Payload: m.GetPayload(), MayEndEarly: a.lease.inForce, startBy: &a.lease.startBy,
-		sentIn: model.Epoch(m.GetEpoch()),
+		Window: &w.Window, Number: number, Tag: m.GetTag(), Payload: m.GetPayload(), MayEndEarly: a.lease.inForce, StartBy: &a.lease.startBy,
+		AfterFailure: m.GetAfterFailure(), sentIn: model.Epoch(m.GetEpoch()),
 	}
 	d := a.devices[w.Device]
 	urgent := number == w.nextCommand && (w == d.acquired || w == d.next())
@@ -79,11 +79,18 @@ func (a *Agent) startCommand(now model.Time, w *window) {
 	if command == nil || !w.contains(now) || !a.trace(command.sentIn) {
 		return
 	}
+	command.AfterFailure = command.AfterFailure || w.failed
+	a.driver.Start(now, a.takeNext(now, w))
+}
+
+// takeNext makes the window's next command its running one.
+func (a *Agent) takeNext(now model.Time, w *window) *Command {
+	command := w.queued[w.nextCommand]
 	delete(w.queued, command.Number)
 	a.pool.add(command, -1)
 	w.running, command.startedAt = command, now
 	w.nextCommand++
-	a.driver.Start(now, command)
+	return command
 }
 
 func (a *Agent) dropCommands(w *window) {

@@ -58,8 +58,8 @@ type window struct {
 	opened, runsFreely, removed bool
 	// movable says that the grid may move it until just before its start, and heldBack that its first command has had to wait for that.
 	movable, heldBack bool
-	// spent says that a command has ended it early for all later ones.
-	spent bool
+	// spent says that a command has ended it early for all later ones, and failed that the latest did not succeed.
+	spent, failed bool
 	// suspended says that the driver has had to release it for want of news or for a handover, which last happened at suspendedAt.
 	suspended   bool
 	suspendedAt model.Time
@@ -150,7 +150,7 @@ func (a *Agent) runDevices() {
 	}
 	for _, d := range a.active {
 		a.switchWindows(now, d)
-		if w := d.acquired; w != nil && (w.owes() || starting && !a.outbox.backedUp(w) && a.stays(w)) {
+		if w := d.acquired; w != nil && starting && !a.outbox.backedUp(w) && a.stays(w) {
 			a.startCommand(now, w)
 		}
 	}
@@ -170,7 +170,7 @@ func (a *Agent) runDevices() {
 			if a.restUntil = min(a.restUntil, w.until); !w.suspended && (w.running == nil || !outOfNews) {
 				a.restUntil = min(a.restUntil, now+model.Time(a.holdLeft()))
 			}
-			if w.ready() != nil && w.contains(now) && (w.owes() || starting && !a.outbox.backedUp(w) && a.stays(w)) {
+			if w.ready() != nil && w.contains(now) && starting && !a.outbox.backedUp(w) && a.stays(w) {
 				wake, a.due = now, true
 			}
 		}

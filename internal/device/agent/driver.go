@@ -149,10 +149,11 @@ type Command struct {
 	Payload *reprisev1.Payload
 	// MayEndEarly says that the rules in force know an error that begins with model.NoTimeLeft.
 	MayEndEarly bool
-	// Joined says that it was begun with an earlier command. It is set before Start.
-	Joined bool
+	// StartBy is the time from which the agent's news is too old to start it, or nil.
+	StartBy *atomic.Int64
+	// AfterFailure says that the command before it in its window did not succeed. It is set before Start.
+	AfterFailure bool
 
-	startBy   *atomic.Int64
 	startedAt model.Time
 	sentIn    model.Epoch
 	// stopped says that a Stopper has been asked to end it.
@@ -162,7 +163,7 @@ type Command struct {
 // MayStart is for a driver that has made the command wait. It reports whether the agent's news is still
 // recent enough to start it at that time, which may become true again. It is safe on any goroutine.
 func (c *Command) MayStart(now model.Time) bool {
-	return c.startBy == nil || now < model.Time(c.startBy.Load())
+	return c.StartBy == nil || now < model.Time(c.StartBy.Load())
 }
 
 // Result is one thing that a device produced.
@@ -178,6 +179,8 @@ type Result struct {
 	Payload []byte
 	// LaterSettings is for an outcome. It has, as JSON, those that the device has come to since the ones that were last reported.
 	LaterSettings []byte
+	// GoesOn is for an outcome. It says that the window's next command was begun with this one, after a [Joiner]'s leave.
+	GoesOn bool
 }
 
 // Reply is a program's message to a device.

@@ -227,11 +227,12 @@ func (w *world) checkStarted(want ...string) {
 // and tags each result with its time in milliseconds.
 type scriptedDriver struct {
 	// polls are the times that it was given.
-	polls   []model.Time
-	t       testing.TB
-	open    [2]*agent.Window
-	running []runningCommand
-	news    []func(agent.Reporter)
+	polls    []model.Time
+	t        testing.TB
+	open     [2]*agent.Window
+	outstays [2]*agent.Window
+	running  []runningCommand
+	news     []func(agent.Reporter)
 
 	period, next time.Duration
 	holding      bool

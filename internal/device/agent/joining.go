@@ -1,6 +1,7 @@
 package agent
 
-// Some equipment takes many circuits as one job. Its driver begins the waiting commands with the running one, and keeps their outcomes for their turns.
+// Some equipment takes many circuits as one job. Its driver begins the waiting commands with the running one, and answers them in order.
+// Each outcome says whether the next command was among them, so that one is running from then on, and is never started again.
 
 // Waiting returns the commands that are next after a running one, up to so many. Call it only during Poll.
 func (r reporter) Waiting(running *Command, most int) (next []*Command) {
@@ -14,20 +15,13 @@ func (r reporter) Waiting(running *Command, most int) (next []*Command) {
 	return next
 }
 
-// Join counts the first so many of those as begun, and reports whether they may be. Each is then started as soon as it is next, whatever else would hold it back.
+// Join reports whether the first so many of those may be begun now. A successor takes it that they were.
 func (r reporter) Join(running *Command, count int) bool {
 	next, now := r.Waiting(running, count), r.now()
-	if count == 0 || len(next) < count || r.departure != nil || r.wokeAt != 0 || !r.current(now) || !r.trace(next[count-1].sentIn) {
-		return false
-	}
-	for _, command := range next {
-		command.Joined = true
-	}
-	return true
+	return count > 0 && len(next) == count && r.departure == nil && r.wokeAt == 0 && r.current(now) && r.trace(next[count-1].sentIn)
 }
 
-// owes reports whether the window's next command was begun with an earlier one.
-func (w *window) owes() bool {
-	next := w.queued[w.nextCommand]
-	return next != nil && next.Joined
+// goOn follows the outcome of a command with which the next was begun.
+func (a *Agent) goOn(w *window, ended *Command) {
+	a.takeNext(w.answeredAt, w).stopped = ended.stopped
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
@@ -58,6 +60,8 @@ type lease struct {
 	lastEnd, accounted model.Time
 	// holdsUntil is the uptime at which it lets go of its devices, unless news comes. No step of logical time changes that.
 	holdsUntil time.Duration
+	// outstaying is as in the latest confirmation.
+	outstaying []*journalpb.Outstaying
 	// timeline tells how late a command has come.
 	timeline timeline
 	// startBy is currentUntil for the driver's goroutines, as of the last schedule that the devices have followed.
@@ -192,8 +196,8 @@ func (a *Agent) confirm() {
 }
 
 func (a *Agent) sendHeard(lapse *journalpb.Lapse) {
-	heard := &journalpb.Heard{Epoch: uint64(a.epoch), Lapse: lapse, Prompt: a.lease.wanted > a.lease.confirmed}
-	a.lease.confirmed = a.epoch
+	heard := &journalpb.Heard{Epoch: uint64(a.epoch), Lapse: lapse, Prompt: a.lease.wanted > a.lease.confirmed, Outstaying: a.outstaying()}
+	a.lease.confirmed, a.lease.outstaying = a.epoch, heard.Outstaying
 	if a.lease.lapsedAt == 0 {
 		a.lease.accounted, heard.Through = a.gridTime, int64(a.gridTime)
 	}
@@ -203,6 +207,25 @@ func (a *Agent) sendHeard(lapse *journalpb.Lapse) {
 	}
 }
 
+// outstaying names the devices that are at work on a command whose window is over. To the grid, any other has nothing left of those windows.
+func (a *Agent) outstaying() (busy []*journalpb.Outstaying) {
+	occupier, tells := a.driver.(Occupier)
+	if !tells {
+		return nil
+	}
+	now := a.now()
+	for _, d := range a.devices {
+		window := occupier.Outstays(d.index)
+		if w := d.acquired; window == nil && w != nil && w.running != nil && (now >= w.until || !a.runnable(d)) { // It is about to be released.
+			window = &w.Window
+		}
+		if window != nil {
+			busy = append(busy, &journalpb.Outstaying{Device: d.name, WindowEnd: int64(window.End)})
+		}
+	}
+	return busy
+}
+
 // account says that windows have been run so far: when one has ended, and about once in a lease while
 // one is open. Otherwise the next incarnation's start would count that time as lost.
 func (a *Agent) account() {
@@ -210,7 +233,8 @@ func (a *Agent) account() {
 	unreported := func(d *device) bool {
 		return d.acquired != nil && max(l.accounted, d.acquired.Start)+model.Lease <= a.gridTime
 	}
-	due := l.accounted < min(l.lastEnd, a.gridTime) || slices.ContainsFunc(a.devices, unreported)
+	due := l.accounted < min(l.lastEnd, a.gridTime) || slices.ContainsFunc(a.devices, unreported) ||
+		!slices.EqualFunc(l.outstaying, a.outstaying(), func(x, y *journalpb.Outstaying) bool { return proto.Equal(x, y) })
 	if l.inForce && l.lapsedAt == 0 && due && a.applied >= l.seq {
 		a.sendHeard(nil)
 	}

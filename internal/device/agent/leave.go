@@ -29,6 +29,8 @@ type Leave struct {
 // An Occupier is a Driver whose device may still be at work on a command that has been abandoned.
 type Occupier interface {
 	Occupied(device int) bool
+	// Outstays returns the window of such a command, or nil.
+	Outstays(device int) *Window
 }
 
 type departure struct {
@@ -104,7 +106,7 @@ func (a *Agent) depart() {
 func (a *Agent) idleDevices() []*device {
 	occupier, tells := a.driver.(Occupier)
 	return slices.DeleteFunc(slices.Clone(a.devices), func(d *device) bool {
-		return tells && occupier.Occupied(d.index) || slices.ContainsFunc(d.begun, func(w *window) bool { return w.running != nil || w.owes() })
+		return tells && occupier.Occupied(d.index) || slices.ContainsFunc(d.begun, func(w *window) bool { return w.running != nil })
 	})
 }
 
@@ -124,7 +126,7 @@ func (a *Agent) finishDevices(d *departure) {
 		if !slices.Contains(d.devices, a.devices[w.Device]) || w.removed || !w.begun && w.nextCommand == 1 && !w.Spent {
 			continue
 		}
-		handed := &journalpb.HandedWindow{Cell: uint64(w.Cell), Id: w.Reservation, NextCommand: w.nextCommand, Spent: w.Spent || w.spent}
+		handed := &journalpb.HandedWindow{Cell: uint64(w.Cell), Id: w.Reservation, NextCommand: w.nextCommand, Spent: w.Spent || w.spent, Succeeded: w.nextCommand > 1 && !w.failed}
 		switch {
 		case w.outlets == nil:
 			handed.NextCommand = 0

@@ -17,7 +17,7 @@ func (a *Agent) departUnderEarlierRules(d *departure) {
 	}
 	busy := make([]bool, len(a.devices))
 	for _, w := range a.windows {
-		busy[w.Device] = busy[w.Device] || w.running != nil || w.owes() || !w.runsFreely && len(w.unsaved)+w.results > 0
+		busy[w.Device] = busy[w.Device] || w.running != nil || !w.runsFreely && len(w.unsaved)+w.results > 0
 	}
 	var idle []int
 	for i := range busy {

@@ -44,14 +44,17 @@ func (r reporter) Answer(command *Command, result *Result) {
 	if result.LaterSettings != nil {
 		r.addSettings(w, model.LaterSettingsItem(w.Reservation, command.Number, result.LaterSettings))
 	}
-	r.add(w, command.Number, command.Tag, result)
-	if result.Flags&model.FlagLast != 0 {
-		w.running, w.answeredAt = nil, result.At
+	if flags := r.add(w, command.Number, command.Tag, result); flags&model.FlagLast != 0 {
+		w.running, w.answeredAt, w.failed = nil, result.At, flags&(model.FlagError|model.FlagTimeout) != 0
 		w.spent = w.spent || command.MayEndEarly && model.EndsWindow(result.Flags, result.Payload)
+		if result.GoesOn {
+			r.goOn(w, command)
+		}
 	}
 }
 
-func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
+// add returns the flags with which the result is journaled.
+func (r reporter) add(w *window, command uint64, tag int64, result *Result) model.Flags {
 	out := w.outletFor(command, result.Key)
 	item := model.Item{
 		Flags: result.Flags &^ model.FlagClosed, Reservation: out.reservation, Command: command,
@@ -70,6 +73,7 @@ func (r reporter) add(w *window, command uint64, tag int64, result *Result) {
 	d := r.devices[w.Device]
 	d.fedStart = max(d.fedStart, w.Start)
 	r.batched(w, out)
+	return item.Flags
 }
 
 // batched follows each item that is added. A batch that stays is so small that the largest item fits into its input.

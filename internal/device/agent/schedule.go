@@ -54,8 +54,8 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 // forgetClosed drops the closed windows that no update can name any more. The further
 // the schedule lags the more there are to look through, so this is not done for each update.
 func (a *Agent) forgetClosed() {
-	if a.lease.lapsedAt != 0 {
-		return // its report names them
+	if a.lease.lapsedAt != 0 || a.lease.quietAt != 0 {
+		return // A lapse's report names them, and one can reach back to when the grid last heard it.
 	}
 	a.closed = slices.DeleteFunc(a.closed, func(w *window) bool {
 		// Updates come in order, and the grid never grants an id twice.
@@ -164,6 +164,7 @@ func (a *Agent) addWindow(granted *journalpb.Window) {
 	a.windows[w.id()] = w
 	if handed := granted.GetHanded(); handed != nil {
 		w.nextCommand, w.Spent = handed.GetNextCommand(), handed.GetSpent()
+		w.failed = w.nextCommand > 1 && !handed.GetSucceeded() // The last release does not say, and a command that is passed over can be sent again.
 	}
 	if w.nextCommand == 0 { // It is closed, and must stay so through further handovers.
 		w.begun, w.until, w.outlets, a.closed = true, start, nil, append(a.closed, w)

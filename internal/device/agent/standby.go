@@ -63,6 +63,8 @@ func (*Turn) Error() string { return "it is this standby's turn" }
 // Candidate describes a process that is not in charge.
 type Candidate struct {
 	Machine, Release string
+	// Devices are those that it would offer. Unless it insists, it stands by for no holder that has others. With nil, it does not look.
+	Devices []*reprisev1.Device
 	// Insists is for one that was not started as a standby. It has a holder that lives hand over to it, and evicts any other.
 	Insists bool
 	// Ended is an incarnation that its Trace shows to have ended, or 0.
@@ -86,6 +88,20 @@ func (c *Candidate) GoesOnAfter(turn *Turn, cause error) bool {
 	return turn.Claim != nil && errors.Is(cause, ErrSuperseded) && c.refusals < mostRefusals
 }
 
+// lacks names one of those devices that it would not offer, if any.
+func (c *Candidate) lacks(devices []*reprisev1.Device) string {
+	own := make(map[string]reprisev1.Domain, len(c.Devices))
+	for _, d := range c.Devices {
+		own[d.Name] = d.Domain
+	}
+	for _, d := range devices {
+		if own[d.Name] != d.Domain {
+			return d.Name
+		}
+	}
+	return ""
+}
+
 // Standby is the actor at actor.PortMain of a process that waits for an agent's devices. It has no driver.
 type Standby struct {
 	env       actor.Env
@@ -97,7 +113,10 @@ type Standby struct {
 	answeredAt, acceptedAt time.Duration
 	// demands is the incarnation that it has asked to hand over.
 	demands uint64
-	over    bool
+	// compared is the latest one whose devices it has heard of, and isUnfit says that it lacks one of those.
+	compared uint64
+	isUnfit  bool
+	over     bool
 }
 
 // NewStandby starts one.
@@ -140,6 +159,7 @@ func (s *Standby) ask() {
 		return
 	}
 	ask := &meshpb.StandBy{Standby: &reprisev1.Standby{Machine: c.Machine, Release: c.Release}, Demands: s.demands}
+	ask.Compares, ask.Compared, ask.Unfit = c.Devices != nil && !c.Insists, s.compared, s.isUnfit
 	if c.Was != nil {
 		ask.Was, ask.Standby.Drained = c.Was.Incarnation, c.Was.Drained && waited < drainedFor
 	}
@@ -149,9 +169,31 @@ func (s *Standby) ask() {
 	s.env.After(heartbeatInterval, heartbeat{})
 }
 
+// compare keeps it from a takeover that would remove a device, and so cancel that one's bookings.
+// A former holder lives on, since a service manager would start it again as one that insists.
+func (s *Standby) compare(holder *meshpb.Holder) {
+	lacked := s.candidate.lacks(holder.Devices)
+	if s.compared, s.isUnfit = holder.Incarnation, lacked != ""; !s.isUnfit {
+		return
+	}
+	cause := fmt.Errorf("this process lacks %s, so it cannot stand by; give it that device, or to remove the device and its bookings, start it without --standby", lacked)
+	if s.candidate.Was == nil {
+		s.end(cause)
+	} else {
+		s.env.Log().Warn(cause.Error())
+	}
+}
+
 func (s *Standby) hear(holder *meshpb.Holder) {
 	if holder.TooEarly && rules.InForce(s.topology).HandsOverWindows() {
 		return // That grid is behind.
+	}
+	if len(holder.Devices) > 0 {
+		s.compare(holder)
+	}
+	if s.isUnfit {
+		s.answers++
+		return
 	}
 	now, silence := s.env.Uptime(), time.Duration(holder.SilentFor)
 	if s.answers++; s.answers == 1 {

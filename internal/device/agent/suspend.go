@@ -23,7 +23,7 @@ func (a *Agent) noteWaking(pause time.Duration) {
 func (a *Agent) suspendOrResume(now model.Time, w *window) {
 	stopper, stops := a.driver.(Stopper)
 	switch holds := !a.OutOfNews(); {
-	case w == nil, w.running == nil && w.owes() && !w.suspended:
+	case w == nil:
 	case !holds && stops && w.running != nil: // The window is suspended once the command has its outcome.
 		if !w.running.stopped && a.env.Uptime() >= a.sparesUntil {
 			w.running.stopped = true

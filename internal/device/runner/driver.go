@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ type Driver struct {
 	late    []*late
 	workers sync.WaitGroup
 	wake    func()
+	closing chan struct{}
 }
 
 type device struct {
@@ -32,28 +34,22 @@ type device struct {
 	task        *Task // the running command, if any
 	// busy is held by a command's goroutine. An abandoned one may take a while to stop, and the next waits for it.
 	busy sync.Mutex
+	user atomic.Pointer[Task]
 	// launched counts the goroutines that hold it or wait for it.
 	launched atomic.Int32
 	// announced are the settings that the open window has been told.
 	announced []byte
 	// spent is the latest window that has ended early for its commands.
 	spent *agent.Window
-	// succeeded is the latest command that did.
-	succeeded turn
 
 	down bool
 	// backAt is when a device that is down recovers by itself, or 0.
 	backAt model.Time
 }
 
-type turn struct {
-	window *agent.Window
-	number uint64
-}
-
 // New returns a driver whose devices are all up.
 func New(provider string, devices []*reprisev1.Device) *Driver {
-	d := &Driver{provider: provider, wake: func() {}}
+	d := &Driver{provider: provider, wake: func() {}, closing: make(chan struct{})}
 	for _, description := range devices {
 		d.devices = append(d.devices, &device{description: description})
 	}
@@ -65,6 +61,7 @@ func (d *Driver) WakeWith(wake func()) { d.wake = wake }
 
 // Close stops every running command and waits for it. Call it once the agent has stopped.
 func (d *Driver) Close() {
+	close(d.closing)
 	for _, dev := range d.devices {
 		dev.abandon()
 	}
@@ -73,6 +70,9 @@ func (d *Driver) Close() {
 	}
 	d.workers.Wait()
 }
+
+// Closing takes a context that stems from a command's. The channel is closed once the agent has stopped, and only waits for commands to return.
+func Closing(ctx context.Context) <-chan struct{} { return taskOf(ctx).closing }
 
 // Describe implements agent.Driver.
 func (d *Driver) Describe() (provider string, devices []*reprisev1.Device) {
@@ -90,7 +90,9 @@ func (d *Driver) Acquire(_ model.Time, window *agent.Window) {
 // Release implements agent.Driver.
 func (d *Driver) Release(now model.Time, window *agent.Window) {
 	dev := d.devices[window.Device]
-	if t := dev.task; t != nil {
+	if t := dev.task; t != nil && t.Delivers() {
+		d.hearOut(now, dev)
+	} else if t != nil {
 		t.failIfOverlong(now)
 		d.keepAnswers(dev, t)
 	}
@@ -111,14 +113,11 @@ func (d *Driver) Stop(command *agent.Command) {
 }
 
 func (dev *device) report(t *Task, to agent.Reporter, announced *[]byte) (finished bool) {
-	outcome := t.report(to, announced)
-	if outcome != nil && t.Command.MayEndEarly && model.EndsWindow(outcome.Flags, outcome.Payload) {
-		dev.spent = t.Command.Window
-	}
-	if outcome != nil && outcome.Flags&(model.FlagError|model.FlagTimeout) == 0 {
-		dev.succeeded = turn{t.Command.Window, t.Command.Number}
-	}
-	return outcome != nil
+	return t.report(to, announced, func(a *answer) {
+		if a.Flags&model.FlagLast != 0 && a.command.MayEndEarly && model.EndsWindow(a.Flags, a.Payload) {
+			dev.spent = t.window
+		}
+	})
 }
 
 func (dev *device) abandon() {
@@ -128,14 +127,15 @@ func (dev *device) abandon() {
 	}
 }
 
-// Launch calls run on another goroutine, once the device is free, unless the command has been abandoned by then.
+// Launch calls run on another goroutine, once the device is free, unless the command has been abandoned by then or is passed over.
+// It calls that again for each command that the task has joined.
 func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task)) {
 	dev := d.devices[command.Window.Device]
 	if dev.down {
 		return // the next poll says so
 	}
 	t := newTask(now, command, dev.description)
-	t.afterFailure = command.Number > 1 && dev.succeeded != turn{command.Window, command.Number - 1}
+	t.closing = d.closing
 	if dev.task = t; dev.spent == command.Window || command.Window.Spent {
 		t.Fail(errSpent)
 		return
@@ -146,19 +146,30 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 		defer dev.launched.Add(-1)
 		dev.busy.Lock()
 		defer dev.busy.Unlock()
-		defer t.failOnPanic()
-		if !command.Joined {
-			t.AwaitNews(t.ctx)
+		dev.user.Store(t)
+		defer dev.user.Store(nil)
+		if isPassedOver(command) {
+			t.Fail(errPassedOver)
+			return
 		}
-		if t.ctx.Err() == nil && t.Left() > 0 {
-			t.waited.Store(int64(t.Elapsed()))
-			run(t)
+		t.AwaitNews(t.ctx)
+		for goesOn := t.ctx.Err() == nil && t.Left() > 0; goesOn; goesOn = t.advance() {
+			t.carryOut(run)
 		}
 	})
 }
 
 // Occupied implements agent.Occupier.
 func (d *Driver) Occupied(device int) bool { return d.devices[device].launched.Load() > 0 }
+
+// Outstays implements agent.Occupier.
+func (d *Driver) Outstays(device int) *agent.Window {
+	dev := d.devices[device]
+	if user := dev.user.Load(); user != nil && user != dev.task {
+		return user.window
+	}
+	return nil
+}
 
 // Poll implements agent.Driver.
 func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
@@ -180,6 +191,7 @@ func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 			dev.abandon()
 		}
 		if dev.task != nil {
+			dev.task.polledAt = now
 			dev.task.agentPulse.beat()
 			dev.task.runErrand(report)
 			progress.WakeBy(now + model.Time(PollInterval))
@@ -196,7 +208,9 @@ func (d *Driver) IsDown(device int) bool { return d.devices[device].down }
 func (d *Driver) Fail(outage agent.Outage, until model.Time) {
 	for _, i := range outage.Devices {
 		dev := d.devices[i]
-		if t := dev.task; t != nil && t.byRow.Load() {
+		if t := dev.task; t != nil && t.Delivers() {
+			d.hearOut(outage.At, dev)
+		} else if t != nil && t.byRow.Load() {
 			d.keepAnswers(dev, t)
 		}
 		dev.abandon()

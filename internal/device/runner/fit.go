@@ -42,7 +42,7 @@ const worthSaving = time.Second
 
 // lateness returns how far into its window the command got its device, and whether it so has nearly all of that.
 func (t *Task) lateness() (late time.Duration, slight bool) {
-	late = time.Duration(t.startAt-t.Command.Window.Start) + max(time.Duration(t.waited.Load()), 0)
+	late = time.Duration(t.startAt-t.window.Start) + max(time.Duration(t.waited.Load()), 0)
 	return late, t.isSlight(late)
 }
 
@@ -89,7 +89,7 @@ var errSpent = errors.New(model.NoTimeLeft + "an earlier command needed more tim
 
 // failIfOverlong names the cause when a command has had nearly all of a window, so that nobody tries it again as it is.
 func (t *Task) failIfOverlong(now model.Time) {
-	window, shots := t.Command.Window, int(t.Shots.Load())
+	window, shots := t.window, int(t.Shots.Load())
 	late, _ := t.lateness()
 	if now < window.End || t.Shared.Load() || t.waited.Load() < 0 || !t.isSlight(late+t.StoodStill()) || !t.Whole.Load() && shots > 0 {
 		return

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,4 +49,41 @@ func TestACommandIsBlamedOnlyIfItHadNineTenthsOfItsWindow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWaitForNewsIsNotBlamedOnTheCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, began, answer := New("p", []*reprisev1.Device{{}}), time.Now(), &lastAnswer{}
+		defer d.Close()
+		now := func() model.Time { return model.Time(time.Since(began)) }
+		window := &agent.Window{End: model.Time(time.Second)}
+		var startBy atomic.Int64
+		startBy.Store(int64(window.End / 10))
+		d.Launch(now(), &agent.Command{Window: window, StartBy: &startBy}, func(task *Task) {
+			task.Shots.Store(-1)
+			time.Sleep(time.Second / 5)
+			task.AwaitNews(task.Work())
+		})
+		for ; now() < window.End; time.Sleep(PollInterval) {
+			d.Poll(now(), answer)
+		}
+		d.Release(now(), window)
+		if d.Poll(now(), answer); answer.text != "" {
+			t.Errorf("the answer is %q", answer.text)
+		}
+	})
+}
+
+func TestNoDriverSeesACommandThatIsPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, answer := New("p", []*reprisev1.Device{{}}), &lastAnswer{}
+		defer d.Close()
+		follows := &reprisev1.Payload{Value: &reprisev1.Payload_Json{Json: `{"follows": true}`}}
+		command := &agent.Command{Window: &agent.Window{End: model.Time(time.Second)}, Payload: follows, AfterFailure: true}
+		d.Launch(0, command, func(*Task) { t.Error("it ran") })
+		synctest.Wait()
+		if d.Poll(0, answer); answer.text != model.PassedOver {
+			t.Errorf("the answer is %q", answer.text)
+		}
+	})
 }

@@ -50,17 +50,32 @@ func (p *pulse) gap() time.Duration {
 	return 0
 }
 
-// StoodStill is how long the agent, or the process that has the device, has been held up during the command.
+// StoodStill is how long the agent, or the process that has the device, has been held up during the command, or has waited for news.
 func (t *Task) StoodStill() time.Duration {
-	return max(t.agentPulse.stoodStill(), t.devicePulse.stoodStill())
+	return max(t.agentPulse.stoodStill(), t.devicePulse.stoodStill()) + time.Duration(t.newsWait.Load())
 }
 
-type devicePulseKey struct{}
+// SleepAwake reports whether so much time has passed before done was closed. A pause of this process counts for almost none.
+func SleepAwake(d time.Duration, done <-chan struct{}) bool {
+	for ; d > 0; d -= pulsePatience {
+		select {
+		case <-done:
+			return false
+		case <-time.After(min(d, pulsePatience)):
+		}
+	}
+	return true
+}
+
+type taskKey struct{}
+
+// taskOf takes a context that stems from a task's.
+func taskOf(ctx context.Context) *Task { return ctx.Value(taskKey{}).(*Task) }
 
 // WatchProcess is for a command that runs in another process, and takes a context that stems from the command's.
 // Until that ends, it keeps calling ping, which returns once the process has answered.
 func WatchProcess(ctx context.Context, ping func()) {
-	p := ctx.Value(devicePulseKey{}).(*pulse)
+	p := &taskOf(ctx).devicePulse
 	for {
 		p.beat()
 		select {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/device/qasm"
 )
 
@@ -19,6 +20,7 @@ type Request struct {
 	Stream  bool            `json:"stream"`
 	Packed  bool            `json:"packed"`
 	Follows bool            `json:"follows"`
+	Joins   bool            `json:"joins"`
 	Timed   bool            `json:"timed"`
 	Inputs  qasm.Inputs     `json:"-"`
 	// Circuit parses the program of a command to a quantum device, once for all its rows.
@@ -36,17 +38,23 @@ func DecodeStrictly(data []byte, into any) error {
 }
 
 // Request decodes the command. A timed one's time runs from then.
-func (t *Task) Request() (r Request, err error) {
+func (t *Task) Request() (Request, error) {
+	r, err := requestOf(t.Command)
+	if r.Timed {
+		t.startStopwatch()
+	}
+	return r, err
+}
+
+func requestOf(command *agent.Command) (r Request, err error) {
 	var decoded struct {
 		Request
 		Given map[string]any `json:"inputs"`
 	}
-	if err := DecodeStrictly([]byte(t.Command.Payload.GetJson()), &decoded); err != nil {
-		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs, stream, packed, follows and timed: %w", err)
+	if err := DecodeStrictly([]byte(command.Payload.GetJson()), &decoded); err != nil {
+		return r, fmt.Errorf("a command is a JSON object with program, shots, inputs, stream, packed, follows, joins and timed: %w", err)
 	}
-	if r = decoded.Request; r.Timed {
-		t.startStopwatch()
-	}
+	r = decoded.Request
 	r.Circuit = sync.OnceValues(func() (*qasm.Program, error) {
 		var source string
 		if json.Unmarshal(r.Program, &source) != nil {

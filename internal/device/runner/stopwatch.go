@@ -49,7 +49,7 @@ func (t *Task) readStopwatch() bool {
 
 // stateTimeIfDue is for a command that goes on. The caller holds mu.
 func (t *Task) stateTimeIfDue() {
-	if t.readStopwatch() && t.watch.unstated >= min(max(t.watch.stated/8, leastUnstated), mostUnstated) {
+	if t.readStopwatch() && !t.delivery.isOn && t.watch.unstated >= min(max(t.watch.stated/8, leastUnstated), mostUnstated) {
 		t.stateTime(t.startAt + model.Time(t.Elapsed()))
 	}
 }
@@ -57,6 +57,6 @@ func (t *Task) stateTimeIfDue() {
 // stateTime queues a result with the time since the last one. The caller holds mu.
 func (t *Task) stateTime(at model.Time) {
 	w := &t.watch
-	t.answers = append(t.answers, answer{agent.Result{At: at, Flags: model.FlagJSON, Payload: model.DeviceTime(w.unstated.Seconds())}, t.settings})
+	t.queue(agent.Result{At: at, Flags: model.FlagJSON, Payload: model.DeviceTime(w.unstated.Seconds())})
 	w.stated, w.unstated = w.stated+w.unstated, 0
 }

@@ -34,7 +34,7 @@ func (t *Task) Sweep(r Request, run RunRow, stream func(number int, row []byte))
 	var quickest time.Duration
 	for number := range count {
 		began := t.Elapsed()
-		if t.Left() <= 0 || r.Stream && t.Command.MayEndEarly && t.Left() <= quickest && !t.RowsAhead.Load() {
+		if !t.RowsAhead.Load() && (t.Left() <= 0 || r.Stream && t.Command.MayEndEarly && t.Left() <= quickest) {
 			return nil, errNoTimeForRow
 		} else if r.Stream {
 			t.waited.Store(int64(began))

@@ -22,9 +22,11 @@ import (
 // streams faster than the journal takes them is held back.
 const maxUnreported, maxUnreportedBytes = 4096, 64 << 20
 
-// Task is one command, running on its own goroutine.
+// Task is one command, and any that are begun with it, running on a goroutine of its own.
 type Task struct {
+	// Command is the present one. It changes under mu.
 	Command *agent.Command
+	window  *agent.Window
 	Device  *reprisev1.Device
 	// Shots counts those that have finished. A device that cannot tell sets it to -1.
 	Shots atomic.Int64
@@ -37,13 +39,14 @@ type Task struct {
 	Shared atomic.Bool
 	// RowsAhead says that the device has run the sweep's next row already.
 	RowsAhead atomic.Bool
-	// afterFailure says that the command before it in its window did not succeed.
-	afterFailure bool
-	errand       atomic.Pointer[func(agent.Joiner)]
+	// joined are the commands that were begun with the present one. Only the task's goroutine uses them.
+	joined []*agent.Command
+	errand atomic.Pointer[func(agent.Joiner)]
 
 	// Answers count until cancel ends ctx. The device is to work until that, or stop, ends work.
 	ctx, work    context.Context
 	cancel, stop context.CancelFunc
+	closing      <-chan struct{}
 	// The task began at startAt on the agent's clock, and at began on the monotonic one.
 	startAt model.Time
 	began   time.Time
@@ -55,6 +58,10 @@ type Task struct {
 	length time.Duration
 	// The agent's pulse beats at each poll.
 	agentPulse, devicePulse pulse
+	// newsWait adds up its waits for news.
+	newsWait atomic.Int64
+	// polledAt is the time of the latest poll before its window's release. Only the agent's thread uses it.
+	polledAt model.Time
 
 	// An answer gets its time and joins the queue in one step. Otherwise a poll
 	// could miss an answer older than itself, and the window close without it.
@@ -64,21 +71,27 @@ type Task struct {
 	settings []byte
 	later    []byte
 	watch    stopwatch
+	// answered says that the present command has its outcome.
+	answered bool
+	delivery delivery
 }
 
 // answer has the settings that it was made under.
 type answer struct {
 	agent.Result
 	settings []byte
+	command  *agent.Command
+	// returned says that it passes on what the device has returned.
+	returned bool
 }
 
 func newTask(now model.Time, command *agent.Command, device *reprisev1.Device) *Task {
 	window := command.Window
 	t := &Task{
-		Command: command, Device: device,
+		Command: command, window: window, Device: device, polledAt: now,
 		startAt: now, began: time.Now(), end: window.End, length: time.Duration(window.End - window.Start),
 	}
-	t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), devicePulseKey{}, &t.devicePulse))
+	t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), taskKey{}, t))
 	t.work, t.stop = context.WithCancel(t.ctx)
 	t.agentPulse.patience = min(pulsePatience, t.length/4)
 	t.devicePulse.patience = t.agentPulse.patience
@@ -99,8 +112,9 @@ func (t *Task) AwaitNews(ctx context.Context) {
 		defer t.startStopwatch()
 	}
 	t.mu.Unlock()
-	for mustWait() {
+	for last := time.Now(); mustWait(); last = time.Now() {
 		time.Sleep(PollInterval)
+		t.newsWait.Add(int64(time.Since(last)))
 	}
 }
 
@@ -133,8 +147,8 @@ func (t *Task) SetLaterSettings(json []byte) {
 	t.later = json
 }
 
-// report hands over the answers so far, and returns the outcome if they included it.
-func (t *Task) report(report agent.Reporter, announced *[]byte) (outcome *agent.Result) {
+// report hands over the answers so far, after each has passed through note. It reports whether the last outcome was among them.
+func (t *Task) report(report agent.Reporter, announced *[]byte, note func(*answer)) (finished bool) {
 	t.mu.Lock()
 	t.stateTimeIfDue()
 	answers := t.answers
@@ -143,16 +157,26 @@ func (t *Task) report(report agent.Reporter, announced *[]byte) (outcome *agent.
 	for i := range answers {
 		a := &answers[i]
 		if a.settings != nil && !bytes.Equal(a.settings, *announced) {
-			report.Settings(t.Command.Window, a.settings)
+			report.Settings(t.window, a.settings)
 		}
 		if a.settings != nil { // Comparing a slice with itself takes no time.
 			*announced = a.settings
 		}
-		if report.Answer(t.Command, &a.Result); a.Flags&model.FlagLast != 0 {
-			outcome = &a.Result
-		}
+		note(a)
+		report.Answer(a.command, &a.Result)
+		finished = finished || a.Flags&model.FlagLast != 0 && !a.GoesOn
 	}
-	return outcome
+	return finished
+}
+
+// queue adds an answer to the present command. The caller holds mu.
+func (t *Task) queue(result agent.Result) {
+	returned := t.delivery.isOn && result.Flags&model.FlagTimeout == 0
+	if returned {
+		result.At = min(result.At, t.delivery.since)
+	}
+	t.bytes += len(result.Payload)
+	t.answers = append(t.answers, answer{result, t.settings, t.Command, returned})
 }
 
 // Answer queues a result. Unless that is the outcome, it then waits while too many are queued.
@@ -161,11 +185,10 @@ func (t *Task) Answer(flags model.Flags, key int, payload []byte) {
 	defer t.mu.Unlock()
 	if t.ctx.Err() == nil {
 		at := t.startAt + model.Time(t.Elapsed())
-		if flags&model.FlagLast != 0 && t.stopStopwatch() {
+		if t.answered = flags&model.FlagLast != 0; t.answered && t.stopStopwatch() {
 			t.stateTime(at)
 		}
-		t.bytes += len(payload)
-		t.answers = append(t.answers, answer{agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload, LaterSettings: t.later}, t.settings})
+		t.queue(agent.Result{At: at, Flags: flags, Key: uint64(key), Payload: payload, LaterSettings: t.later, GoesOn: t.answered && t.GoesOn()})
 	}
 	for flags&model.FlagLast == 0 && (len(t.answers) >= maxUnreported || t.bytes >= maxUnreportedBytes) && t.ctx.Err() == nil {
 		t.mu.Unlock()
@@ -176,6 +199,13 @@ func (t *Task) Answer(flags model.Flags, key int, payload []byte) {
 
 // Fail gives the command an error as its outcome.
 func (t *Task) Fail(err error) { t.Answer(model.FlagLast|model.FlagError, 0, []byte(err.Error())) }
+
+// carryOut runs the present command, which has its device.
+func (t *Task) carryOut(run func(*Task)) {
+	defer t.failOnPanic()
+	t.waited.Store(int64(t.Elapsed()))
+	run(t)
+}
 
 // failOnPanic is deferred, so that no command can end the process, with every other device's command.
 func (t *Task) failOnPanic() {
@@ -192,7 +222,8 @@ func (t *Task) finishAt(at model.Time, err error) {
 	defer t.mu.Unlock()
 	t.stopStopwatch()
 	if !slices.ContainsFunc(t.answers, func(a answer) bool { return a.At <= at }) {
-		t.answers = []answer{{agent.Result{At: at, Flags: model.FlagLast | model.FlagError, Payload: []byte(err.Error())}, t.settings}}
+		t.answers = nil
+		t.queue(agent.Result{At: at, Flags: model.FlagLast | model.FlagError, Payload: []byte(err.Error())})
 	}
 }
 

@@ -38,7 +38,7 @@ func TestATimedCommandStatesItsTimeWithoutTheAgentsPauses(t *testing.T) {
 		poll := func(times int) {
 			for range times {
 				time.Sleep(PollInterval)
-				task.report(&heard, new([]byte))
+				task.report(&heard, new([]byte), func(*answer) {})
 			}
 		}
 		if poll(250); len(heard.seconds) != 2 {

@@ -41,7 +41,7 @@ type (
 // execute runs the command's shots, and returns the value of its outcome.
 func (t *task) execute() (any, error) {
 	r, err := t.Request()
-	if err = cmp.Or(err, t.CheckTurn(r)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if t.wanted = r.Shots; r.IsSweep() {

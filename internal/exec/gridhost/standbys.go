@@ -33,7 +33,7 @@ type standby struct {
 func (h *Host) standbysOf(node model.NodeID) (heard []standby) {
 	all := h.agent(node).standbys
 	for _, seat := range slices.Sorted(maps.Keys(all)) {
-		if h.env.Uptime() < all[seat].expires {
+		if h.env.Uptime() < all[seat].expires && !all[seat].Unfit {
 			heard = append(heard, all[seat])
 		}
 	}
@@ -62,10 +62,14 @@ func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
 			Incarnation: holder.Incarnation, Lasts: int64(h.grid.Silence()), ForSuccessor: true,
 		}}})
 	}
-	h.env.Send(from, &meshpb.Holder{
+	answer := &meshpb.Holder{
 		Incarnation: holder.Incarnation, Vacant: h.vacantFor(m, holder), Outdated: holder.State == reprisev1.Holding_STATE_OUTDATED,
 		SilentFor: int64(now - a.heardAt()),
-	})
+	}
+	if m.Compares && (m.Compared != holder.Incarnation || holder.Incarnation == 0) {
+		answer.Devices = h.grid.Offered(node)
+	}
+	h.env.Send(from, answer)
 }
 
 // vacantFor prefers a process that has asked for the devices, and passes over the one that an operator has just drained.

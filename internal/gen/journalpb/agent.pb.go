@@ -35,7 +35,9 @@ type Heard struct {
 	// The schedule asked for this, so it was sent at once. Since semantics 4.
 	Prompt bool `protobuf:"varint,5,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	// Set by an incarnation that started without them. Since semantics 6.
-	Terms         *Terms `protobuf:"bytes,200,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *Terms `protobuf:"bytes,200,opt,name=terms,proto3" json:"terms,omitempty"`
+	// With an epoch, these are all the devices that are still at work on a command of a window that is over. Since semantics 7.
+	Outstaying    []*Outstaying `protobuf:"bytes,201,rep,name=outstaying,proto3" json:"outstaying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,66 @@ func (x *Heard) GetTerms() *Terms {
 	return nil
 }
 
+func (x *Heard) GetOutstaying() []*Outstaying {
+	if x != nil {
+		return x.Outstaying
+	}
+	return nil
+}
+
+type Outstaying struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	// The end of that window, as it was granted.
+	WindowEnd     int64 `protobuf:"varint,2,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outstaying) Reset() {
+	*x = Outstaying{}
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outstaying) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outstaying) ProtoMessage() {}
+
+func (x *Outstaying) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outstaying.ProtoReflect.Descriptor instead.
+func (*Outstaying) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Outstaying) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Outstaying) GetWindowEnd() int64 {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return 0
+}
+
 // An incarnation that states its terms keeps the long hold, heeds Schedule.quiet_at and Schedule.drain, and can take over windows. Since semantics 6, like the next five.
 type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -125,7 +187,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +199,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[1]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +212,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{1}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Terms) GetStopsWithin() int64 {
@@ -177,7 +239,7 @@ type AgentQuiet struct {
 
 func (x *AgentQuiet) Reset() {
 	*x = AgentQuiet{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +251,7 @@ func (x *AgentQuiet) String() string {
 func (*AgentQuiet) ProtoMessage() {}
 
 func (x *AgentQuiet) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[2]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +264,7 @@ func (x *AgentQuiet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentQuiet.ProtoReflect.Descriptor instead.
 func (*AgentQuiet) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{2}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AgentQuiet) GetIncarnation() uint64 {
@@ -226,7 +288,7 @@ type AgentDrain struct {
 
 func (x *AgentDrain) Reset() {
 	*x = AgentDrain{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +300,7 @@ func (x *AgentDrain) String() string {
 func (*AgentDrain) ProtoMessage() {}
 
 func (x *AgentDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[3]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +313,7 @@ func (x *AgentDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentDrain.ProtoReflect.Descriptor instead.
 func (*AgentDrain) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{3}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AgentDrain) GetIncarnation() uint64 {
@@ -289,7 +351,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +363,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[4]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +376,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{4}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Handover) GetDevices() []string {
@@ -347,14 +409,16 @@ type HandedWindow struct {
 	// A command needed more time than was left, so no later one may run.
 	Spent bool `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`
 	// Since when its device has stood idle for the handover, or 0.
-	IdleSince     int64 `protobuf:"varint,5,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	IdleSince int64 `protobuf:"varint,5,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	// The command before next_command succeeded. Since semantics 7.
+	Succeeded     bool `protobuf:"varint,6,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandedWindow) Reset() {
 	*x = HandedWindow{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +430,7 @@ func (x *HandedWindow) String() string {
 func (*HandedWindow) ProtoMessage() {}
 
 func (x *HandedWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[5]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +443,7 @@ func (x *HandedWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandedWindow.ProtoReflect.Descriptor instead.
 func (*HandedWindow) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{5}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HandedWindow) GetCell() uint64 {
@@ -417,6 +481,13 @@ func (x *HandedWindow) GetIdleSince() int64 {
 	return 0
 }
 
+func (x *HandedWindow) GetSucceeded() bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return false
+}
+
 // Makes a start depend on this incarnation, or with 0 none, being the last, and being done with its devices.
 type Claim struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -429,7 +500,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +512,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[6]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +525,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Claim) GetIncarnation() uint64 {
@@ -488,7 +559,7 @@ type HeldUp struct {
 
 func (x *HeldUp) Reset() {
 	*x = HeldUp{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +571,7 @@ func (x *HeldUp) String() string {
 func (*HeldUp) ProtoMessage() {}
 
 func (x *HeldUp) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[7]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +584,7 @@ func (x *HeldUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldUp.ProtoReflect.Descriptor instead.
 func (*HeldUp) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeldUp) GetCell() uint64 {
@@ -565,7 +636,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +648,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[8]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +661,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lapse) GetStart() int64 {
@@ -633,7 +704,7 @@ type Lapse_Opened struct {
 
 func (x *Lapse_Opened) Reset() {
 	*x = Lapse_Opened{}
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +716,7 @@ func (x *Lapse_Opened) String() string {
 func (*Lapse_Opened) ProtoMessage() {}
 
 func (x *Lapse_Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_journal_v1_agent_proto_msgTypes[9]
+	mi := &file_reprise_journal_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +729,7 @@ func (x *Lapse_Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse_Opened.ProtoReflect.Descriptor instead.
 func (*Lapse_Opened) Descriptor() ([]byte, []int) {
-	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{8, 0}
+	return file_reprise_journal_v1_agent_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Lapse_Opened) GetCell() uint64 {
@@ -686,14 +757,22 @@ var File_reprise_journal_v1_agent_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"\xe7\x01\n" +
+	"\x1ereprise/journal/v1/agent.proto\x12\x12reprise.journal.v1\"\xa8\x02\n" +
 	"\x05Heard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x05lapse\x18\x02 \x01(\v2\x19.reprise.journal.v1.LapseR\x05lapse\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x123\n" +
 	"\aheld_up\x18\x04 \x01(\v2\x1a.reprise.journal.v1.HeldUpR\x06heldUp\x12\x16\n" +
 	"\x06prompt\x18\x05 \x01(\bR\x06prompt\x120\n" +
-	"\x05terms\x18\xc8\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\"L\n" +
+	"\x05terms\x18\xc8\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\x12?\n" +
+	"\n" +
+	"outstaying\x18\xc9\x01 \x03(\v2\x1e.reprise.journal.v1.OutstayingR\n" +
+	"outstaying\"C\n" +
+	"\n" +
+	"Outstaying\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x1d\n" +
+	"\n" +
+	"window_end\x18\x02 \x01(\x03R\twindowEnd\"L\n" +
 	"\x05Terms\x12!\n" +
 	"\fstops_within\x18\x01 \x01(\x03R\vstopsWithin\x12 \n" +
 	"\fmay_not_stop\x18\x02 \x01(\bR\n" +
@@ -709,14 +788,15 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12:\n" +
-	"\awindows\x18\x03 \x03(\v2 .reprise.journal.v1.HandedWindowR\awindows\"\x8a\x01\n" +
+	"\awindows\x18\x03 \x03(\v2 .reprise.journal.v1.HandedWindowR\awindows\"\xa8\x01\n" +
 	"\fHandedWindow\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
 	"\fnext_command\x18\x03 \x01(\x04R\vnextCommand\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\bR\x05spent\x12\x1d\n" +
 	"\n" +
-	"idle_since\x18\x05 \x01(\x03R\tidleSince\"T\n" +
+	"idle_since\x18\x05 \x01(\x03R\tidleSince\x12\x1c\n" +
+	"\tsucceeded\x18\x06 \x01(\bR\tsucceeded\"T\n" +
 	"\x05Claim\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10outwaits_windows\x18\x02 \x01(\bR\x0foutwaitsWindows\"l\n" +
@@ -749,30 +829,32 @@ func file_reprise_journal_v1_agent_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_agent_proto_rawDescData
 }
 
-var file_reprise_journal_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_reprise_journal_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_journal_v1_agent_proto_goTypes = []any{
 	(*Heard)(nil),        // 0: reprise.journal.v1.Heard
-	(*Terms)(nil),        // 1: reprise.journal.v1.Terms
-	(*AgentQuiet)(nil),   // 2: reprise.journal.v1.AgentQuiet
-	(*AgentDrain)(nil),   // 3: reprise.journal.v1.AgentDrain
-	(*Handover)(nil),     // 4: reprise.journal.v1.Handover
-	(*HandedWindow)(nil), // 5: reprise.journal.v1.HandedWindow
-	(*Claim)(nil),        // 6: reprise.journal.v1.Claim
-	(*HeldUp)(nil),       // 7: reprise.journal.v1.HeldUp
-	(*Lapse)(nil),        // 8: reprise.journal.v1.Lapse
-	(*Lapse_Opened)(nil), // 9: reprise.journal.v1.Lapse.Opened
+	(*Outstaying)(nil),   // 1: reprise.journal.v1.Outstaying
+	(*Terms)(nil),        // 2: reprise.journal.v1.Terms
+	(*AgentQuiet)(nil),   // 3: reprise.journal.v1.AgentQuiet
+	(*AgentDrain)(nil),   // 4: reprise.journal.v1.AgentDrain
+	(*Handover)(nil),     // 5: reprise.journal.v1.Handover
+	(*HandedWindow)(nil), // 6: reprise.journal.v1.HandedWindow
+	(*Claim)(nil),        // 7: reprise.journal.v1.Claim
+	(*HeldUp)(nil),       // 8: reprise.journal.v1.HeldUp
+	(*Lapse)(nil),        // 9: reprise.journal.v1.Lapse
+	(*Lapse_Opened)(nil), // 10: reprise.journal.v1.Lapse.Opened
 }
 var file_reprise_journal_v1_agent_proto_depIdxs = []int32{
-	8, // 0: reprise.journal.v1.Heard.lapse:type_name -> reprise.journal.v1.Lapse
-	7, // 1: reprise.journal.v1.Heard.held_up:type_name -> reprise.journal.v1.HeldUp
-	1, // 2: reprise.journal.v1.Heard.terms:type_name -> reprise.journal.v1.Terms
-	5, // 3: reprise.journal.v1.Handover.windows:type_name -> reprise.journal.v1.HandedWindow
-	9, // 4: reprise.journal.v1.Lapse.opened:type_name -> reprise.journal.v1.Lapse.Opened
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9,  // 0: reprise.journal.v1.Heard.lapse:type_name -> reprise.journal.v1.Lapse
+	8,  // 1: reprise.journal.v1.Heard.held_up:type_name -> reprise.journal.v1.HeldUp
+	2,  // 2: reprise.journal.v1.Heard.terms:type_name -> reprise.journal.v1.Terms
+	1,  // 3: reprise.journal.v1.Heard.outstaying:type_name -> reprise.journal.v1.Outstaying
+	6,  // 4: reprise.journal.v1.Handover.windows:type_name -> reprise.journal.v1.HandedWindow
+	10, // 5: reprise.journal.v1.Lapse.opened:type_name -> reprise.journal.v1.Lapse.Opened
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_agent_proto_init() }
@@ -786,7 +868,7 @@ func file_reprise_journal_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_agent_proto_rawDesc), len(file_reprise_journal_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

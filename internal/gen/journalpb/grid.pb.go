@@ -1173,12 +1173,14 @@ func (x *GridHold) GetInheritedFrom() uint64 {
 type GridDevice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the windows that were given up while its agent may have been at work in them, until that confirms. Since semantics 6.
-	AbandonedUntil int64            `protobuf:"varint,200,opt,name=abandoned_until,json=abandonedUntil,proto3" json:"abandoned_until,omitempty"`
-	Name           string           `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Domain         reprisev1.Domain `protobuf:"varint,2,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
-	Size           uint32           `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Agent          uint32           `protobuf:"varint,4,opt,name=agent,proto3" json:"agent,omitempty"`
-	Retired        bool             `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
+	AbandonedUntil int64 `protobuf:"varint,200,opt,name=abandoned_until,json=abandonedUntil,proto3" json:"abandoned_until,omitempty"`
+	// By when its agent has told every command to stop whose return it has not reported. Since semantics 7.
+	ToldBy  int64            `protobuf:"varint,201,opt,name=told_by,json=toldBy,proto3" json:"told_by,omitempty"`
+	Name    string           `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Domain  reprisev1.Domain `protobuf:"varint,2,opt,name=domain,proto3,enum=reprise.v1.Domain" json:"domain,omitempty"`
+	Size    uint32           `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Agent   uint32           `protobuf:"varint,4,opt,name=agent,proto3" json:"agent,omitempty"`
+	Retired bool             `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The faults that keep it down.
 	Down []uint64 `protobuf:"varint,6,rep,packed,name=down,proto3" json:"down,omitempty"`
 	// Semantics 1: sets of spans, as a start, an end and a label for each span.
@@ -1249,6 +1251,13 @@ func (*GridDevice) Descriptor() ([]byte, []int) {
 func (x *GridDevice) GetAbandonedUntil() int64 {
 	if x != nil {
 		return x.AbandonedUntil
+	}
+	return 0
+}
+
+func (x *GridDevice) GetToldBy() int64 {
+	if x != nil {
+		return x.ToldBy
 	}
 	return 0
 }
@@ -2693,10 +2702,11 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\adevices\x18\x06 \x03(\tR\adevices\x12:\n" +
 	"\awindows\x18\a \x03(\v2 .reprise.journal.v1.HandedWindowR\awindows\x12!\n" +
 	"\finherited_at\x18\b \x01(\x03R\vinheritedAt\x12%\n" +
-	"\x0einherited_from\x18\t \x01(\x04R\rinheritedFrom\"\x9f\a\n" +
+	"\x0einherited_from\x18\t \x01(\x04R\rinheritedFrom\"\xb9\a\n" +
 	"\n" +
 	"GridDevice\x12(\n" +
-	"\x0fabandoned_until\x18\xc8\x01 \x01(\x03R\x0eabandonedUntil\x12\x12\n" +
+	"\x0fabandoned_until\x18\xc8\x01 \x01(\x03R\x0eabandonedUntil\x12\x18\n" +
+	"\atold_by\x18\xc9\x01 \x01(\x03R\x06toldBy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06domain\x18\x02 \x01(\x0e2\x12.reprise.v1.DomainR\x06domain\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x14\n" +

@@ -935,9 +935,11 @@ type Command struct {
 	Epoch       uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Reservation uint64 `protobuf:"varint,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// Counts from 1 in its reservation.
-	Number        uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Tag           int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
-	Payload       *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	Number  uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Tag     int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Payload *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	// For number 1: the window has come back after a revocation, and the last command before that failed. Since semantics 7.
+	AfterFailure  bool `protobuf:"varint,9,opt,name=after_failure,json=afterFailure,proto3" json:"after_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1021,6 +1023,13 @@ func (x *Command) GetPayload() *reprisev1.Payload {
 	return nil
 }
 
+func (x *Command) GetAfterFailure() bool {
+	if x != nil {
+		return x.AfterFailure
+	}
+	return false
+}
+
 type Outputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outputs       []*Output              `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
@@ -1074,9 +1083,11 @@ type Output struct {
 	// A command in this reservation, or if 0, a reply.
 	Reservation uint64 `protobuf:"varint,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// Counts from 1: commands in their reservation, replies in their cell.
-	Number        uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Tag           int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
-	Payload       *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	Number  uint64             `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Tag     int64              `protobuf:"varint,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Payload *reprisev1.Payload `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	// As in a Command.
+	AfterFailure  bool `protobuf:"varint,9,opt,name=after_failure,json=afterFailure,proto3" json:"after_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1169,13 @@ func (x *Output) GetPayload() *reprisev1.Payload {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *Output) GetAfterFailure() bool {
+	if x != nil {
+		return x.AfterFailure
+	}
+	return false
 }
 
 // To the grid host of every control replica, four times a second. It is the agent's heartbeat too.
@@ -2171,7 +2189,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x04hole\x18\x05 \x01(\bR\x04hole\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\"@\n" +
 	"\bCommands\x124\n" +
-	"\bcommands\x18\x01 \x03(\v2\x18.reprise.mesh.v1.CommandR\bcommands\"\xc8\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x18.reprise.mesh.v1.CommandR\bcommands\"\xed\x01\n" +
 	"\aCommand\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2179,9 +2197,10 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\vreservation\x18\x04 \x01(\x04R\vreservation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\"H\n" +
+	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12#\n" +
+	"\rafter_failure\x18\t \x01(\bR\fafterFailure\"H\n" +
 	"\aOutputs\x121\n" +
-	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd9\x01\n" +
+	"\aoutputs\x18\x01 \x03(\v2\x17.reprise.mesh.v1.OutputR\aoutputsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xfe\x01\n" +
 	"\x06Output\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -2189,7 +2208,8 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\vreservation\x18\x04 \x01(\x04R\vreservation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\x06 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayloadJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"%\n" +
+	"\apayload\x18\a \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12#\n" +
+	"\rafter_failure\x18\t \x01(\bR\fafterFailureJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"%\n" +
 	"\rWatchSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xba\x01\n" +
 	"\x0eScheduleUpdate\x12\x14\n" +

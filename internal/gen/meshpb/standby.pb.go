@@ -29,7 +29,12 @@ type StandBy struct {
 	// The incarnation that this process was, if it has handed over.
 	Was uint64 `protobuf:"fixed64,2,opt,name=was,proto3" json:"was,omitempty"`
 	// It asks this incarnation to hand over to it.
-	Demands       uint64 `protobuf:"fixed64,3,opt,name=demands,proto3" json:"demands,omitempty"`
+	Demands uint64 `protobuf:"fixed64,3,opt,name=demands,proto3" json:"demands,omitempty"`
+	// It wants to hear of the holder's devices, unless that is the incarnation compared.
+	Compares bool   `protobuf:"varint,4,opt,name=compares,proto3" json:"compares,omitempty"`
+	Compared uint64 `protobuf:"fixed64,5,opt,name=compared,proto3" json:"compared,omitempty"`
+	// It lacks one of those, so it will not take over.
+	Unfit         bool `protobuf:"varint,6,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +90,27 @@ func (x *StandBy) GetDemands() uint64 {
 	return 0
 }
 
+func (x *StandBy) GetCompares() bool {
+	if x != nil {
+		return x.Compares
+	}
+	return false
+}
+
+func (x *StandBy) GetCompared() uint64 {
+	if x != nil {
+		return x.Compared
+	}
+	return 0
+}
+
+func (x *StandBy) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
+}
+
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rules in force have no standbys. Nothing else is set.
@@ -96,7 +122,9 @@ type Holder struct {
 	// It is heard, but has stated no terms.
 	Outdated bool `protobuf:"varint,4,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// For how many nanoseconds it has not been heard.
-	SilentFor     int64 `protobuf:"varint,5,opt,name=silent_for,json=silentFor,proto3" json:"silent_for,omitempty"`
+	SilentFor int64 `protobuf:"varint,5,opt,name=silent_for,json=silentFor,proto3" json:"silent_for,omitempty"`
+	// Its devices' names and domains, if the standby asked.
+	Devices       []*reprisev1.Device `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +192,13 @@ func (x *Holder) GetSilentFor() int64 {
 		return x.SilentFor
 	}
 	return 0
+}
+
+func (x *Holder) GetDevices() []*reprisev1.Device {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
 }
 
 // From a gateway to the grid host of the control lane's leader.
@@ -268,18 +303,22 @@ var File_reprise_mesh_v1_standby_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/standby.proto\x12\x0freprise.mesh.v1\x1a\x18reprise/v1/cluster.proto\"d\n" +
+	"\x1dreprise/mesh/v1/standby.proto\x12\x0freprise.mesh.v1\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/types.proto\"\xb2\x01\n" +
 	"\aStandBy\x12-\n" +
 	"\astandby\x18\x01 \x01(\v2\x13.reprise.v1.StandbyR\astandby\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x06R\x03was\x12\x18\n" +
-	"\ademands\x18\x03 \x01(\x06R\ademands\"\x9a\x01\n" +
+	"\ademands\x18\x03 \x01(\x06R\ademands\x12\x1a\n" +
+	"\bcompares\x18\x04 \x01(\bR\bcompares\x12\x1a\n" +
+	"\bcompared\x18\x05 \x01(\x06R\bcompared\x12\x14\n" +
+	"\x05unfit\x18\x06 \x01(\bR\x05unfit\"\xc8\x01\n" +
 	"\x06Holder\x12\x1b\n" +
 	"\ttoo_early\x18\x01 \x01(\bR\btooEarly\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06vacant\x18\x03 \x01(\bR\x06vacant\x12\x1a\n" +
 	"\boutdated\x18\x04 \x01(\bR\boutdated\x12\x1d\n" +
 	"\n" +
-	"silent_for\x18\x05 \x01(\x03R\tsilentFor\"\r\n" +
+	"silent_for\x18\x05 \x01(\x03R\tsilentFor\x12,\n" +
+	"\adevices\x18\x06 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\r\n" +
 	"\vGetHoldings\"\xd8\x01\n" +
 	"\bHoldings\x12A\n" +
 	"\bby_agent\x18\x01 \x03(\v2&.reprise.mesh.v1.Holdings.ByAgentEntryR\abyAgent\x12\x1b\n" +
@@ -309,17 +348,19 @@ var file_reprise_mesh_v1_standby_proto_goTypes = []any{
 	(*Holdings)(nil),          // 3: reprise.mesh.v1.Holdings
 	nil,                       // 4: reprise.mesh.v1.Holdings.ByAgentEntry
 	(*reprisev1.Standby)(nil), // 5: reprise.v1.Standby
-	(*reprisev1.Holding)(nil), // 6: reprise.v1.Holding
+	(*reprisev1.Device)(nil),  // 6: reprise.v1.Device
+	(*reprisev1.Holding)(nil), // 7: reprise.v1.Holding
 }
 var file_reprise_mesh_v1_standby_proto_depIdxs = []int32{
 	5, // 0: reprise.mesh.v1.StandBy.standby:type_name -> reprise.v1.Standby
-	4, // 1: reprise.mesh.v1.Holdings.by_agent:type_name -> reprise.mesh.v1.Holdings.ByAgentEntry
-	6, // 2: reprise.mesh.v1.Holdings.ByAgentEntry.value:type_name -> reprise.v1.Holding
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: reprise.mesh.v1.Holder.devices:type_name -> reprise.v1.Device
+	4, // 2: reprise.mesh.v1.Holdings.by_agent:type_name -> reprise.mesh.v1.Holdings.ByAgentEntry
+	7, // 3: reprise.mesh.v1.Holdings.ByAgentEntry.value:type_name -> reprise.v1.Holding
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_standby_proto_init() }

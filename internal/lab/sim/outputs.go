@@ -37,6 +37,7 @@ func (w *world) noteOutputs(msg any) {
 		for _, c := range m.Commands {
 			w.outputs = append(w.outputs, &meshpb.Output{
 				Address: c.Address, Cell: c.Cell, Epoch: c.Epoch, Reservation: c.Reservation, Number: c.Number, Tag: c.Tag, Payload: proto.CloneOf(c.Payload),
+				AfterFailure: c.AfterFailure,
 			})
 		}
 	case *meshpb.Replies:

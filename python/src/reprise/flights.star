@@ -1,7 +1,8 @@
 # How a session keeps its device at work. This is part of session.star.
 #
 # A task's next piece goes to the device with others behind it, which are its "flight". Each of those "follows", so the device passes
-# over all that come after one that fails, and none overtakes a piece that is split or tried again.
+# over all that come after one that fails, and none overtakes a piece that is split or tried again. Each also "joins", so that a vendor may
+# take them as one job.
 
 # A flight has two pieces, and two more for each that has ended in this time. If the agent dies, the outcomes of all of them may be unknown.
 RECENT_SECONDS = 0.03
@@ -14,6 +15,9 @@ USUAL_ROOM, ROOM_PER_SHOT, ROOM_PER_STREAMED_SHOT = 96 << 20, 384, 12288
 
 # A device says the first of a command that follows one which failed, and the agent of an earlier release the second of any that follows.
 PASSED_OVER, CANNOT_FOLLOW = "device_error: passed over, as the command before it failed", 'unknown field "follows"'
+
+# The last release's agent says this. It takes commands that follow as one job in any case.
+CANNOT_JOIN = 'unknown field "joins"'
 
 # A script's session that a loss has set back looks at least this often whether it may go on.
 RAREST_ASKING = 30.0
@@ -28,7 +32,7 @@ def new_flight():
 def launch(state, args, request, flight, task):
     """Starts a task's next piece. Only one that is all of its task can be followed, since no success of that leads to another."""
     task["follows"] = bool(flight["tasks"] or flight["done"])
-    task.update(timed = "clock" in request.value and state["is_told"], told = False)
+    task.update(timed = "clock" in request.value and state["is_told"], told = False, joins = task["follows"] and state["joins"] and state["together"] > 1)
     if is_sweep(task):
         ahead = max(state["pace"] * AHEAD_SECONDS, 0 if "once" in args else STREAMED_IN_FLIGHT)
         if state["together"] > 1:
@@ -128,6 +132,9 @@ def was_held_back(state, flight, task, m):
     """Says whether a piece failed only because of one before it or of an option that its agent lacks, and so has not had a try."""
     if m.error and m.error.endswith(CANNOT_TIME) and task["timed"]:
         state["is_told"] = False
+        return True
+    if m.error and m.error.endswith(CANNOT_JOIN) and task["joins"]:
+        state["joins"] = False
         return True
     if not m.error or not task["follows"] or task["done"] > task["before"]:
         return False

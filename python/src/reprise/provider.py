@@ -77,7 +77,7 @@ class Command:
         self._call, self._write = call, write
         self._finished, self._reported = False, 0
         self.id: str = call["command"]
-        """JOB.PART.COMMAND, as ``Job.commands`` numbers them, and in a sweep .ROW. None is ever handed over twice."""
+        """JOB.PART.COMMAND, as ``Job.commands`` numbers them, and in a sweep .ROW. None is ever run twice."""
         self.shots: int = call["shots"]
         self.inputs: dict[str, float] = call["inputs"] or {}
         self.stream: bool = call["stream"]
@@ -162,8 +162,9 @@ class Device(ABC):
     def run_together(self, commands: Sequence[Command]) -> Sequence[Sampled | Exception]:
         """Stands in for ``run`` if several circuits are next, with the same ``shots`` and ``stream``.
 
-        It runs the first so many, and returns the shots or the error of each of those. The rest come again.
-        An exception says that the first has failed, and that none has run.
+        It runs the first so many, and returns the shots or the error of each of those. That says that the rest have
+        not run, so they come again. If it returns none, the first half come again, down to one for ``run``.
+        An exception fails them all, since any may have run.
         """
         raise NotImplementedError("a device that sets together needs run_together")
 
@@ -392,19 +393,24 @@ def _failure(error: BaseException) -> Json:
 
 
 def _carry_out(device: Device, call: Json, abandoned: threading.Event, write: Write) -> bytes:
+    returned = _line({"id": call["id"], "returned": True})  # Results count from then, however long they take to write.
+
     def run() -> bytes:
         if "state" in call:
             device._adopt(call["state"])
         command = Command(call, abandoned, write)
         command.check()  # This process may have been paused since the agent wrote.
         if others := [Command(each, abandoned, write) for each in call.get("others", ())]:
-            results = device.run_together([command, *others])
+            results = list(device.run_together([command, *others]))
+            if any(isinstance(each, Sampled) for each in results):
+                write(returned)
             said = [{"sampled": list(each.shots)} if isinstance(each, Sampled) else _failure(each) for each in results]
             return _done(call, {"results": said})
         try:
             outcome = device.run(command)
         finally:
             command._finished = True
+        write(returned)
         return _done(call, {"outcome": _counted(command, outcome.shots) if isinstance(outcome, Sampled) else outcome})
 
     return _last_line(call, run)

@@ -269,6 +269,8 @@ def send_piece(args, task, window, shots, **options):
     task.update(device = window.device, asked = shots, before = task["done"], prompt_until = now() + (window.end - window.start) / PIECES)
     if task["follows"]:  # an earlier language lacks the name
         options["follows"] = True
+    if task["joins"]:
+        options["joins"] = True
     if task["timed"]:
         options["timed"] = True
     return run(window, task["command"]["program"], shots = shots, wait = False, once = runs_once(args), **options)

@@ -249,7 +249,7 @@ def note_open(state):
         state.update(start = state["start"] - early, end = state["end"] - early)
 
 def new_state(backlog, seen = None):
-    return {"seen": seen, "window": None, "asked": None, "cramped": False, "doubted": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "absent": False, "pace": 0.0, "chains": None, "together": 1, "recent": [], "due": 0.0, "clock": {"tag": None}, "ends": {}, "is_told": "timed" in dir(run), "active": now()}
+    return {"seen": seen, "window": None, "asked": None, "cramped": False, "doubted": False, "booker": None, "lost": None, "revoked": None, "stay": None, "start": 0.0, "end": 0.0, "backlog": backlog, "used": False, "absent": False, "pace": 0.0, "chains": None, "together": 1, "recent": [], "due": 0.0, "clock": {"tag": None}, "ends": {}, "is_told": "timed" in dir(run), "joins": "joins" in dir(run), "active": now()}
 
 def recv_until(time):
     return recv(timeout = min(max(time - now(), 0.0), LONGEST_WAIT))

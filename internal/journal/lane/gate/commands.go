@@ -24,6 +24,7 @@ type Commands struct {
 func EncodeCommand(out *meshpb.Output) []byte {
 	return model.Marshal(&meshpb.Command{
 		Address: out.Address, Cell: out.Cell, Epoch: out.Epoch, Reservation: out.Reservation, Number: out.Number, Tag: out.Tag, Payload: out.Payload,
+		AfterFailure: out.AfterFailure,
 	})
 }
 

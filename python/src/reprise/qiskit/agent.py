@@ -146,16 +146,17 @@ class BackendDevice(provider.Device):
         return self._sampled(result.data(0), command)
 
     def run_together(self, commands: Sequence[provider.Command]) -> Sequence[provider.Sampled | Exception]:
-        first, prepared = commands[0], [self._prepared(commands[0])]
+        first, prepared, seconds = commands[0], [], 0.0
         with suppress(Exception):  # That one fails in its own turn.
-            seconds = prepared[0][1]
-            for command in commands[1:]:
+            for command in commands:
                 circuit, length = self._prepared(command)
                 first.check(seconds := seconds + length)
-                prepared.append((circuit, length))
-        first.check()
+                prepared.append(circuit)
+        if not prepared:
+            return []
         try:
-            result = _awaited(self._start([circuit for circuit, _ in prepared], first), first, self._least_poll)
+            first.check()
+            result = _awaited(self._start(prepared, first), first, self._least_poll)
             return [self._nth_of(result, n, command) for n, command in enumerate(commands[: len(prepared)])]
         except Exception as error:  # Any of them may have run.
             return [error] * len(prepared)

@@ -21,7 +21,7 @@ Separate machines had a lane for every three journal nodes, or 48 workers, for e
 A cluster begins with a lane for every three workers, but at most eight and one for each journal machine. From six such machines it has at least two. One machine keeps a lane for every 24 cores, and never grows.
 
 The control lane's leader then adds up what all lanes carry, and wants a lane for every 12 MB/s, 6 cores, 2,000 cells or 32 workers in use. Cells count at two fifths of a full lane, since they come before their load.
-The [tender](repair.md) adds those lanes, and [steering](spreading.md) fills them. It stops at one for every three journal machines or 48 workers, and waits for `cluster finalize`, since no lane can be removed.
+The [tender](repair.md) adds those lanes, and [steering](spreading.md) fills them. It stops at one for every three journal machines or 48 workers, and waits for `cluster finalize`, since no lane can be removed. It also [waits for a zone that is away](bugs/a-lane-was-added-without-its-third-zone.md).
 
 Lanes share the workers evenly, so a new one can take workers from jobs that cannot move. None is added if that would leave a wide lane fewer than it uses.
 

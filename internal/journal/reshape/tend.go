@@ -95,10 +95,29 @@ func (t *Tender) step(p *plan, now model.Time) string {
 	if repairing && p.spreadAgain() {
 		return "spreading the lanes over the zones, as a silent journal node has returned"
 	}
-	if t.lacksLanes(p.next) && p.awaitAllSettled() && p.addLanes(t.NeededLanes) == nil {
+	if t.lacksLanes(p.next) && p.awaitAllSettled() && p.growsSafely(t.NeededLanes) {
 		return fmt.Sprintf("growing to %d data lanes, which the load needs", t.NeededLanes)
 	}
 	return ""
+}
+
+// growsSafely adds lanes, and reports whether no node that is away for a while would spread one of them better over the zones.
+// Nothing would move its replicas when that node returns.
+func (p *plan) growsSafely(total int) bool {
+	first := len(p.next.Lanes)
+	if p.addLanes(total) != nil {
+		return false
+	}
+	for lane := first; lane < len(p.next.Lanes); lane++ {
+		founders := p.next.Lanes[lane].Replicas
+		for _, node := range p.next.Nodes {
+			safer := func(founder uint32) bool { return p.exposure(lane, founder, node.Id) < 0 }
+			if !slices.Contains(founders, node.Id) && !slices.Contains(p.next.Drained, node.Id) && slices.ContainsFunc(founders, safer) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func replicates(topology *journalpb.Topology, id uint32) bool {

@@ -303,3 +303,16 @@ func TestLanesAreAddedWhenTheLoadNeedsThem(t *testing.T) {
 		t.Error("a lane would be added before the upgrade is finalized")
 	}
 }
+
+func TestNoLaneIsAddedWhileTheZoneThatItNeedsIsAway(t *testing.T) {
+	c := newTended(t, 9).inZones()
+	c.silence(3, 6, 9)
+	c.NeededLanes = 3
+	if c.pass(time.Minute); len(c.topology.Lanes)-1 != 2 {
+		t.Fatalf("a lane was added on %v", zones.Count(c.topology, c.topology.Lanes[3].Replicas))
+	}
+	c.silence(3)
+	if c.pass(time.Minute); len(c.topology.Lanes)-1 != 3 || len(zones.Count(c.topology, c.topology.Lanes[3].Replicas)) != 3 {
+		t.Errorf("once the zone is back, the lanes are %v", c.topology.Lanes)
+	}
+}

@@ -39,7 +39,7 @@ func (g *Gateway) Replies(ctx context.Context, r *connect.Request[reprisev1.Repl
 		return err
 	}
 	s := &replyStream{g: g, lineage: g.lineageNumber(), send: g.untilUnshared(ctx, withoutReceived(req.Received, stream.Send)), hearing: g.newHearing(req.Jobs), sieves: map[uint64]*sieve{}}
-	if s.taken, err = g.cursorOf(ctx, req); err != nil {
+	if s.taken, err = g.cursorOf(ctx, req, addresses); err != nil {
 		return err
 	}
 	// The session could as well name these, and their first replies here then need no search.
@@ -97,12 +97,15 @@ func sessionAddresses(ctx context.Context, sessions []string) (addresses []uint6
 	return addresses, err
 }
 
-func (g *Gateway) cursorOf(ctx context.Context, req *reprisev1.RepliesRequest) (tail.Cursor, error) {
+func (g *Gateway) cursorOf(ctx context.Context, req *reprisev1.RepliesRequest, addresses []uint64) (tail.Cursor, error) {
 	for ; ctx.Err() == nil; history.Sleep(ctx, lookupPatience) {
+		stale := g.uplink.Replies.Stale()
 		switch now, whole := g.uplink.Replies.Now(len(g.uplink.Topology().Lanes) - 1); {
 		case !whole && g.uplink.Uptime() < lanePatience:
 		case len(req.Cursor) == 0 && req.Resume:
 			return slices.Repeat(tail.Cursor{model.Epoch(req.AfterEpoch)}, len(now)), nil
+		case len(req.Cursor) == 0 && stale:
+			g.uplink.Hasten(addresses...)
 		case len(req.Cursor) == 0:
 			return now, nil
 		default:

@@ -18,6 +18,8 @@ const (
 	keptBytes, batchOverhead = 32 << 20, 96
 	// maxOmitted bounds a lane's addresses that are known to lack payloads.
 	maxOmitted = 1 << 12
+	// A lane that has not spoken wakesWithin after the gateway's rest may be down, and nobody waits for it any more.
+	wakesWithin = 500 * time.Millisecond
 )
 
 // Tail is safe for concurrent use. The zero value is ready.
@@ -27,6 +29,9 @@ type Tail struct {
 	lanes   []*lane
 	bytes   int
 	readers map[uint64][]*Reader
+	// While the gateway rests, the relays tell it of the lanes only every few seconds.
+	resting bool
+	wokenAt time.Time
 }
 
 type lane struct {
@@ -39,6 +44,8 @@ type lane struct {
 	// The lane puts no more messages in the epoch ended. latest is that of any reply so far.
 	ended, latest model.Epoch
 	heard         bool
+	// stale says that the lane has not spoken since the gateway's last rest.
+	stale bool
 }
 
 type batch struct {
@@ -66,6 +73,7 @@ func (t *Tail) Add(m *meshpb.Replies, step replies.Step) {
 	t.widen(int(max(m.Lane, m.Lanes)))
 	at, now := int(m.Lane)-1, time.Now()
 	l, kept := t.lanes[at], false
+	l.stale = false
 	if l.lacks = max(l.lacks, step.Gap); step.Gap != 0 {
 		t.each(func(r *Reader) { r.miss(at, step.Gap) })
 	}
@@ -130,6 +138,26 @@ func (t *Tail) Addresses() []uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Collect(maps.Keys(t.readers))
+}
+
+// SetResting says whether the gateway has asked the relays for little.
+func (t *Tail) SetResting(resting bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.resting && !resting {
+		t.wokenAt = time.Now()
+		for _, l := range t.lanes {
+			l.stale = true
+		}
+	}
+	t.resting = resting
+}
+
+// Stale reports whether Now may be seconds old, so that a reader from there would get replies which were given long ago.
+func (t *Tail) Stale() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.resting || time.Since(t.wokenAt) < wakesWithin && slices.ContainsFunc(t.lanes, func(l *lane) bool { return l.stale })
 }
 
 // Now returns a cursor before the replies to all messages that have yet to be saved. It reports whether all of so many lanes have been heard.

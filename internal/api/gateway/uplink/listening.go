@@ -53,6 +53,7 @@ func (l *listening) renew() {
 		l.wake()
 	} else {
 		l.unused++
+		l.tail.SetResting(l.quiet())
 	}
 	if !l.quiet() || (l.unused-quietAfter)%quietEvery == 0 {
 		l.cursor.Listen(l.router.Topology(), &meshpb.Listen{Addresses: addresses, Quiet: l.quiet()})
@@ -67,6 +68,7 @@ func (l *listening) wake() {
 		l.silences[model.LaneID(lane)] = silence{since: l.env.Uptime()}
 	}
 	l.unused = 0
+	l.tail.SetResting(false)
 }
 
 type checkSilences struct{}

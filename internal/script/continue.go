@@ -40,7 +40,7 @@ func Continue(ctx context.Context, api *client.Client, r *record.Record, o Rerun
 	if err != nil {
 		return nil, nil, err
 	}
-	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: project, Seed: record.SeedOf(r.Job), Tags: r.Job.Spec.Tags})
+	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: project, Seed: record.SeedOf(r.Job), Tags: r.Job.Spec.Tags, Hold: r.Job.Spec.Hold})
 	return job, b, err
 }
 

@@ -281,3 +281,27 @@ def test_a_value_follows_its_own_outcome_and_may_have_any_name(run, tmp_path):
     job = run("loop.py")
     assert [str(1000 + i) in job.why(name=f"shots{i}").steps[-1].text for i in range(8)] == [True] * 8
     assert [row["int"] for row in job.telemetry().to_pylist() if row["name"] == "session"] == list(range(8))
+
+
+def test_a_slip_inside_a_session_is_corrected_on_the_record(run, tmp_path):
+    source = (
+        "import reprise\n"
+        "with reprise.connect().session() as session:\n"
+        "    counts = session.run('qubit q; bit c; c = measure q;', shots=7).counts\n"
+        "    reprise.set_result(%s)\n"
+    )
+    (tmp_path / "slip.py").write_text(source % "counts[1]")
+    (tmp_path / "fixed.py").write_text(source % "sum(counts.values())")
+    (tmp_path / "worse.py").write_text(source % "1 / 0")
+    fixed = run("slip.py", status=1).rerun(tmp_path / "fixed.py")
+    assert (fixed.state, fixed.result) == ("succeeded", 7)
+    assert "ZeroDivisionError" in run("fixed.py").rerun(tmp_path / "worse.py").error
+
+
+def test_a_table_has_a_large_results_values_and_an_array_exports_none(cluster, cli):
+    client = cluster.operator
+    job = client.submit(source="def main(args): return {'energy': -1.5, 'wave': [i / 7 for i in range(60000)]}")
+    job.wait()
+    assert "-1.5" in cluster.cli("jobs", f"id = {job.id}", "--show", "result.energy")
+    array = client.map(source="def main(args): emit('energy', 1)", items=[{}])
+    assert "is an array" in cli("export", array.id, "--out", "values.jsonl", status=1).stderr

@@ -140,9 +140,10 @@ func continuation(job *reprisev1.Job, program rerun.Program, owner string) *repr
 		Name: strings.TrimSuffix(program.Filename, path.Ext(program.Filename)), Continues: job.Id,
 		ArgsJson: withResultsLast(job, program.ArgsJSON), Seed: cmp.Or(old.GetSeed(), job.Id), Parts: old.GetParts(), OnFault: old.GetOnFault(),
 		Links: old.GetLinks(), Millicores: old.GetMillicores(), MemoryMib: old.GetMemoryMib(), NoFreedTime: old.GetNoFreedTime(),
+		Tags: old.GetTags(), Hold: old.GetHold(),
 	}
 	if owner == job.Owner {
-		spec.Project, spec.Group, spec.Tags = old.GetProject(), old.GetGroup(), old.GetTags()
+		spec.Project, spec.Group = old.GetProject(), old.GetGroup()
 	}
 	return spec
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/replay/evidence/telemetry"
 )
 
@@ -99,6 +100,9 @@ func fetchTelemetry(ctx context.Context, api *client.Client, job uint64, out tel
 	found, err := api.Job(ctx, job)
 	if err != nil {
 		return err
+	}
+	if found.Unstarted && (found.Spec.GetArray() != nil || found.Spec.GetSchedule() != nil) {
+		return fmt.Errorf("job %d %s", job, study.NeverRan(found))
 	}
 	unwanted := telemetry.NotEmittedBy(found)
 	err = api.Logs(ctx, &reprisev1.LogsRequest{Job: job, Kinds: []string{"telemetry"}}, func(response *reprisev1.LogsResponse) error {

@@ -129,8 +129,14 @@ func (o *searchOptions) run(ctx context.Context, r remote, args []string) error 
 	rows, objects := newTable(append(headings, "NOTE")...), []format.Object{}
 	for _, job := range jobs {
 		cells, fields := []any{job.Id, job.Spec.GetName(), job.Owner, format.State(job), job.SubmittedAt, took(job)}, format.Message(job)
+		whole := job
 		for _, field := range o.show {
-			texts, err := search.Show(job, field, settings)
+			if search.Lacks(whole, field) {
+				if whole, err = r.api.Job(ctx, job.Id); err != nil {
+					return err
+				}
+			}
+			texts, err := search.Show(whole, field, settings)
 			if err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -13,8 +14,16 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
-// A real calibration has thousands of numbers, so only the first few that differ are listed, and only so deep.
-const maxDeviceSettings, maxSettingDepth = 10, 8
+// A real calibration has thousands of numbers, and a script as many inputs. So only the first few that differ are listed, and only so deep.
+const fewSettings, manySettings, maxSettingDepth = 10, 200, 8
+
+// firstSettings cuts a list short, and ends it with an entry that says so.
+func firstSettings(all []*reprisev1.Setting, most int, what string) []*reprisev1.Setting {
+	if len(all) <= most {
+		return all
+	}
+	return append(all[:most], &reprisev1.Setting{Name: fmt.Sprintf("and %d more %s", len(all)-most, what), Value: "...", OtherValue: "..."})
+}
 
 // deviceSettings lists the entries in which devices' settings first differed. However late that was, it may explain a result.
 func deviceSettings(differing []*pairing) (found []*reprisev1.Setting) {
@@ -31,17 +40,19 @@ func deviceSettings(differing []*pairing) (found []*reprisev1.Setting) {
 		if theirs.Device != name {
 			name, found = "device", append(found, &reprisev1.Setting{Name: "device", Value: name, OtherValue: theirs.Device})
 		}
-		return appendUnequal(found, name, []byte(ours.Value.GetJson()), []byte(theirs.Value.GetJson()), 0)
+		found = appendUnequal(found, name, []byte(ours.Value.GetJson()), []byte(theirs.Value.GetJson()), 0)
+		return firstSettings(found, fewSettings, "of the device's settings")
 	}
 	return nil
 }
 
 func appendUnequal(found []*reprisev1.Setting, name string, a, b []byte, depth int) []*reprisev1.Setting {
-	if len(found) == maxDeviceSettings || bytes.Equal(a, b) {
+	if bytes.Equal(a, b) {
 		return found
 	}
 	ours, theirs := entriesOf(a), entriesOf(b)
-	if len(ours) == 0 || len(theirs) == 0 || depth == maxSettingDepth {
+	// An object that is empty on one side still has its entries listed by name.
+	if len(ours) == 0 && string(a) != "{}" || len(theirs) == 0 && string(b) != "{}" || len(ours)+len(theirs) == 0 || depth == maxSettingDepth {
 		return append(found, &reprisev1.Setting{Name: abbreviate(name), Value: abbreviate(string(a)), OtherValue: abbreviate(string(b))})
 	}
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(ours)), maps.Keys(theirs))

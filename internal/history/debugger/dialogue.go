@@ -168,19 +168,21 @@ func firstOfEachKind(differing []*pairing) []*pairing {
 
 // scriptSettings lists what two scripts' files, arguments and environments differ in.
 func scriptSettings(jobs [2]*reprisev1.Job, dialogues [2]*dialogue) (differing []*reprisev1.Setting) {
-	var described [2][]byte
+	var described, inputs [2][]byte
 	for run, job := range jobs {
-		m, files := script.ManifestOf(job.Spec), map[string]string{}
+		m, files := script.ManifestOf(job.Spec), map[bool]map[string]string{false: {}, true: {}}
 		for _, f := range m.Files {
-			files[f.Name] = fmt.Sprintf("%.16s", f.SHA256)
+			files[f.Input][f.Name] = fmt.Sprintf("%.16s", f.SHA256)
 		}
 		e := cmp.Or(dialogues[run].environment, new(script.Environment))
 		described[run], _ = json.Marshal(map[string]any{ // These all encode.
-			"args": strings.Join(m.Args, " "), "file": files, "main": m.Main, "threads": m.Threads,
+			"args": strings.Join(m.Args, " "), "file": files[false], "main": m.Main, "threads": m.Threads,
 			"platform": e.Platform, "python": e.Python, "version of": e.Packages,
 		})
+		inputs[run], _ = json.Marshal(files[true])
 	}
-	return appendUnequal(nil, "script", described[0], described[1], 0)
+	return slices.Concat(firstSettings(appendUnequal(nil, "script", described[0], described[1], 0), manySettings, "modules and packages"),
+		firstSettings(appendUnequal(nil, "script file", inputs[0], inputs[1], 0), fewSettings, "input files"))
 }
 
 // wholeRequest returns the commands that a script's entry has only the start of, as its session took them.

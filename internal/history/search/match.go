@@ -160,7 +160,7 @@ func (s *Search) Matches(job *reprisev1.Job) bool {
 				to.put(to.buffer.text(text))
 			}
 		} else if root := rootOf(to.field); inJSON(root) {
-			if root == "args" && job.ArgsOmitted || root == "result" && job.ResultOmitted {
+			if Lacks(job, root) {
 				job = s.src.Whole(job)
 			}
 			if values[root] == nil {

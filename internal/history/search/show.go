@@ -10,6 +10,12 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
+// Lacks reports whether a field lies in a part of a job that a list has left out for its size.
+func Lacks(job *reprisev1.Job, field string) bool {
+	root := rootOf(field)
+	return root == "args" && job.ArgsOmitted || root == "result" && job.ResultOmitted
+}
+
 // Show returns, as text, a job's different values of a field that lists do not show by themselves.
 func Show(job *reprisev1.Job, field string, settings map[uint64]string) (texts []string, _ error) {
 	add := func(text string) {

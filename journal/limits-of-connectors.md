@@ -17,7 +17,7 @@ In one run its job has ended, and in the other it still runs. Every request fail
 
 For a subclass of `XGate` with a definition of its own, Qiskit's `control()` returns a plain `CXGate`, and a circuit's `copy()` has a plain `XGate`. The backend gets the same circuit as from an author who meant those.
 
-The proof does not cover a circuit that was never copied, which still has the subclass. That runs as `XGate` too, as it does in Qiskit's own `Statevector` and in Aer.
+A circuit that was never copied still has the subclass, and [is refused](bugs/a-gate-ran-otherwise-than-its-class-said.md).
 
 ## An agent that lies about its links
 

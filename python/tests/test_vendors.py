@@ -167,3 +167,12 @@ def test_a_dead_qubit_spoils_only_the_estimates_that_need_it(chip):
         data = job.result(120)[0].data
     assert data.evs == pytest.approx([-1, 1, nan, nan], nan_ok=True)
     assert [isnan(each) for each in data.stds] == [False, False, True, True]
+
+
+def test_a_routed_circuit_is_refused_by_a_backend_that_has_yet_to_read_its_target(chip, client):
+    circuit = QuantumCircuit(3, 1)
+    circuit.cz(0, 2)
+    circuit.measure([0, 1], [0, 0])
+    routed = transpile(circuit, chip, optimization_level=0, seed_transpiler=1)
+    with pytest.raises(QiskitError, match="was routed"):
+        get_backend("vendor/chip", client=client).run(routed)

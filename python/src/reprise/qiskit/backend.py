@@ -24,6 +24,7 @@ from ..queueing import split_options
 from ..session import Command, Session
 from ..target import DeviceTarget
 from . import aer, natives
+from .definitions import check_subclasses
 from .errors import BackendNotFound, CannotRun, as_qiskit
 from .export import command_of, metadata_of
 from .job import RepriseJob
@@ -252,13 +253,19 @@ class RepriseBackend(BackendV2):
         with self._exporting():
             # A generator may change its circuit for the next one.
             for circuit in [run_input] if isinstance(run_input, QuantumCircuit) else run_input:
-                self._check_routing(circuit)
+                self._check_circuit(circuit)
                 commands.append(replace(command_of(circuit), shots=chosen["shots"]))
                 metadata.append(metadata_of(circuit))
         return self._tagged(tags).start(commands, bool(chosen["memory"]), metadata)
 
-    def _check_routing(self, circuit: QuantumCircuit) -> None:
-        check_routing(circuit, lambda: self._description.coupling_map is not None)
+    def _check_circuit(self, circuit: QuantumCircuit) -> None:
+        check_subclasses(circuit)
+        check_routing(circuit, self._is_coupled)
+
+    def _is_coupled(self) -> bool:
+        if not edition.is_before(2):
+            _ = self.target  # This reads the description.
+        return self._description.coupling_map is not None
 
     def _exporting(self) -> AbstractContextManager[None]:
         return natives.offered(() if edition.is_before(1) else {name for each in self._devices for name in each.gates})

@@ -4,6 +4,7 @@ import numpy as np
 from qiskit.circuit import ControlledGate, Gate, Operation
 from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
 
+from .definitions import definition_of, is_redefined
 from .errors import CannotRun
 
 _STANDARD = get_standard_gate_name_mapping()
@@ -27,7 +28,7 @@ def _renamed(gate: Gate) -> Gate:
         return base.control(gate.num_ctrl_qubits, ctrl_state=gate.ctrl_state, annotated=False)
     if not _is_custom(gate):
         return gate
-    if gate.definition is None:  # Without a matrix either, its name is all that it means.
+    if definition_of(gate) is None:  # Without a matrix either, its name is all that it means.
         return UnitaryGate(gate.to_matrix()) if gate.name in _STANDARD and hasattr(gate, "__array__") else gate
     own = {n: each.operation for n, each in enumerate(gate.definition.data) if not each.is_standard_gate()}
     changed = {n: renamed for n, part in own.items() if (renamed := _renamed(part)) is not part}
@@ -45,6 +46,5 @@ def _renamed(gate: Gate) -> Gate:
 def _is_custom(gate: Gate) -> bool:
     """Says whether its author, and not Qiskit's library, has given it its name or its parts."""
     if gate.name in _STANDARD:
-        is_redefined = not str(type(gate)._define.__module__).startswith("qiskit.")
-        return is_redefined or gate._standard_gate != _STANDARD[gate.name]._standard_gate
+        return is_redefined(type(gate)) or gate._standard_gate != _STANDARD[gate.name]._standard_gate
     return next((each for each in type(gate).__mro__ if str(each.__module__).startswith("qiskit.")), None) is Gate

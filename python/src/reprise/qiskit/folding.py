@@ -7,6 +7,7 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import CircuitInstruction
 
 from .controls import as_meant
+from .definitions import definition_of
 from .errors import CannotRun
 from .target import GATES
 
@@ -43,7 +44,7 @@ def written_out(instructions: Iterable[CircuitInstruction]) -> Iterator[CircuitI
 def _definition(each: CircuitInstruction) -> Iterator[CircuitInstruction]:
     operation = as_meant(each.operation)
     try:
-        inner = operation.definition
+        inner = definition_of(operation)
         bits = dict(zip([*inner.qubits, *inner.clbits], [*each.qubits, *each.clbits], strict=True))
     except Exception as error:  # It may have none, or its own code may need numbers.
         raise CannotRun(f"{each.name} can be neither folded nor twirled as it is; transpile the circuit") from error

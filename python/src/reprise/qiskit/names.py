@@ -11,9 +11,11 @@ from typing import Any
 
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Clbit, Gate, Qubit
+from qiskit.circuit.library import UnitaryGate
 from qiskit.qasm3.exporter import QASM3Builder, SymbolTable
 from qiskit.qasm3.printer import BasicPrinter
 
+from .._script import edition
 from .controls import as_meant
 from .natives import is_offered
 
@@ -41,9 +43,14 @@ class _Builder(QASM3Builder):
     def define_gate(self, gate: Gate) -> Any:
         if not is_offered(gate) or gate.definition is not None:
             return super().define_gate(as_meant(gate))
-        empty = Gate(gate.name, gate.num_qubits, gate.params)
-        empty.definition = QuantumCircuit(gate.num_qubits)
-        identifier = super().define_gate(empty)
+        plain = Gate(gate.name, gate.num_qubits, gate.params)
+        if hasattr(gate, "__array__") and not edition.is_before(
+            2
+        ):  # The device must be able to compare it with its own.
+            plain.definition = UnitaryGate(gate.to_matrix()).definition
+            return super().define_gate(plain)
+        plain.definition = QuantumCircuit(gate.num_qubits)
+        identifier = super().define_gate(plain)
         self.opaque |= {identifier.string}
         return identifier
 

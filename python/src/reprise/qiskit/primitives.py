@@ -163,7 +163,7 @@ def _gathered(
         plan, of_pub = plan_of(n, pub)
         if count:
             plan["stacked"] = True
-        backend._check_routing(pub.circuit)
+        backend._check_circuit(pub.circuit)
         plan["shape"] = list(pub.shape)
         plan["metadata"]["circuit_metadata"] = plain_metadata(pub.circuit)
         plans.append(plan)

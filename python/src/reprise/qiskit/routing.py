@@ -14,11 +14,8 @@ _JUMPS = ("break_loop", "continue_loop")
 
 
 def check_routing(circuit: QuantumCircuit, is_coupled: Callable[[], bool]) -> None:
-    """``is_coupled`` says whether the backend is known to have a coupling map."""
+    """``is_coupled`` says whether the backend has a coupling map. That may take a request, so it is asked last."""
     if (layout := getattr(circuit, "layout", None)) is None or layout.final_layout is None:
-        return
-    # Without a coupling map, a circuit also gets a final layout if its swaps are optimised away. Its qubits then stay.
-    if layout.initial_layout.get_physical_bits() == dict(enumerate(circuit.qubits)) and not is_coupled():
         return
     inner = list(instructions_of(circuit)) if circuit.has_control_flow_op() else []
     if any(map(_may_jump_past_swaps, inner)):
@@ -28,6 +25,9 @@ def check_routing(circuit: QuantumCircuit, is_coupled: Callable[[], bool]) -> No
         problem = "can reorder two measurements into one bit"
         advice = "put a barrier between them, or use two bits, and transpile it again"
     else:
+        return
+    # Without a coupling map, a circuit also gets a final layout if its swaps are optimised away. Its qubits then stay.
+    if layout.initial_layout.get_physical_bits() == dict(enumerate(circuit.qubits)) and not is_coupled():
         return
     refuse(CannotRun(f"circuit {circuit.name!r} was routed, and Qiskit's routing {problem}; {advice}"), since=1)
 

@@ -18,6 +18,7 @@ from qiskit.circuit import Clbit, Parameter, ParameterExpression, Qubit
 from .._inputs import TEMPLATE_MARK
 from ..session import Command
 from .controls import as_meant
+from .definitions import definition_of
 from .export import command_of
 from .names import SLOT
 from .natives import is_offered
@@ -81,7 +82,7 @@ class Template:
             elif is_offered(each.operation):
                 raise ValueError("its definition would take the place of the device's own gate")
             else:
-                self._add(as_meant(each.operation).definition, **placed)
+                self._add(definition_of(as_meant(each.operation)), **placed)
 
     def _slot(self, angle: float | ParameterExpression) -> float | Parameter:
         if not isinstance(angle, ParameterExpression) or not angle.parameters:

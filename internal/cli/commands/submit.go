@@ -16,12 +16,10 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/script"
 )
-
-// zeroSeed stands for --seed 0, since the API takes 0 for the job's number. The Python client sends the same.
-const zeroSeed = 1 << 53
 
 type submitOptions struct {
 	spec      reprisev1.JobSpec
@@ -142,7 +140,7 @@ func (o *submitOptions) submission(ctx context.Context, r remote, args []string)
 		o.spec.After = append(o.spec.After, id)
 	}
 	if command.Flags().Changed("seed") && o.spec.Seed == 0 {
-		o.spec.Seed = zeroSeed
+		o.spec.Seed = model.ZeroSeed
 	}
 	if isScript(args[0]) {
 		request, bundle, err = o.script.request(ctx, r, args, &o.spec)

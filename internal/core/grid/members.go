@@ -132,8 +132,11 @@ func (g *Grid) startFrom(p *plan, id model.JobID, s *journalpb.Submit) {
 func (g *Grid) submissionOf(p *plan, id model.JobID) *journalpb.Submit {
 	info, spec, item := p.job.info, proto.CloneOf(p.spec()), ""
 	if spec.Array != nil {
-		if item = p.items[p.itemOf(id)]; spec.Seed != 0 {
-			spec.Seed += uint64(p.itemOf(id))
+		index := p.itemOf(id)
+		if item = p.items[index]; spec.Seed == model.ZeroSeed && index > 0 && g.Rules().CountsSeedsFromZero() {
+			spec.Seed = uint64(index)
+		} else if spec.Seed != 0 {
+			spec.Seed += uint64(index)
 		}
 	}
 	spec.SharedWith, spec.ReadableBy = p.spec().SharedWith, p.spec().ReadableBy // All members share the lists.

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"bytes"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/script/record"
+	"github.com/reprise-grid/reprise/test/knownbug"
+)
+
+// A request is charged a few times its bytes, whatever it decodes to.
+func TestNoInputDecodesToManyTimesItsSize(t *testing.T) {
+	const size = 1 << 20
+	emptyFiles := bytes.Repeat([]byte{0x12, 0}, size/2)
+	manifest := &reprisev1.JobSpec{ArgsJson: `{"script":{"format":3,"main":"a.py","files":[{}` + strings.Repeat(",{}", size/3-20) + "]}}"}
+	for name, decode := range map[string]func(){
+		"a request":  func() { _ = newCodecs().binary.Unmarshal(emptyFiles, new(reprisev1.KeepFilesRequest)) }, // To refuse it would be right.
+		"a manifest": func() { record.ManifestOf(manifest) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Fails(t, "times its size")
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			decode()
+			if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 16*size {
+				t.Errorf("it takes %d times its size", (after.TotalAlloc-before.TotalAlloc)/size)
+			}
+		})
+	}
+}
+
+func TestALateCopyOfAShareUndoesNoUnshare(t *testing.T) {
+	knownbug.Fails(t, "it is shared with \\[bob\\] again")
+	c, ctx := startCluster(t), t.Context()
+	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram})).Id
+	share := &reprisev1.ShareRequest{Job: job, With: []string{"bob"}}
+	must(client.Call(ctx, c.operator, client.API.Share, share))
+	must(c.operator.Amend(ctx, &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}}))
+	_, _ = client.Call(ctx, c.operator, client.API.Share, share) // To refuse it would be right.
+	if with := must(c.operator.Job(ctx, job)).Spec.SharedWith; len(with) > 0 {
+		t.Errorf("it is shared with %v again", with)
+	}
+}
+
+func TestADependentOfLargeResultsIsContinued(t *testing.T) {
+	knownbug.Fails(t, "the size of args_json is")
+	c, ctx := startCluster(t), t.Context()
+	array := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{
+		Source: "def main(args): return 'x' * 50000", ItemsJson: "[{}" + strings.Repeat(",{}", 24) + "]", Spec: &reprisev1.JobSpec{Array: new(reprisev1.Array)},
+	}))
+	failed := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: "def main(args): fail('a slip')", Spec: &reprisev1.JobSpec{After: []uint64{array.Id}}}))
+	must(c.operator.Wait(ctx, failed.Id))
+	corrected := &reprisev1.RerunRequest{Job: failed.Id, Source: "def main(args): return len(args['results'])"}
+	if _, err := c.operator.Continue(ctx, &reprisev1.ContinueRequest{Rerun: corrected}, nil); err != nil {
+		t.Error(err)
+	}
+}

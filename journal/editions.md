@@ -27,11 +27,11 @@ None of the losers was built.
 | A flag for each change, as `emit`'s check of keys had | Nine flags, and the next change is forgotten as these were. |
 | **One number, the edition, in the job's first start** | A line at each change. Nothing finds a change that lacks one, but the test that runs the last release. |
 
-Earlier releases pass over the number, and write none.
+Earlier releases pass over the number, and write none. 00ee13eb wrote edition 1, and semantics 7 came with 2.
 
 - Where the new client would refuse, a job of the earlier edition goes on, and its output says so. A rerun thereby tells whether past work is affected.
 - A continuation has the edition of its job if it has the same files, since it must ask the same to borrow. A changed program gets the latest.
-- A runner begins jobs in the earlier edition until the upgrade is finalized.
+- A runner begins jobs in the edition of the semantics in force until the upgrade is finalized.
 
 ## Limits
 

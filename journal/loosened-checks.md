@@ -171,7 +171,7 @@ The rest up to `00ee13eb` add tests.
 | `checkSteering` waits for an undoubted seal | [The old was wrong](bugs/the-check-of-job-numbers-ignored-doubted-seals.md) | It still demands the exact number. |
 | The flood's check of repeats goes by the answer's epoch | [The old was wrong](bugs/the-check-of-repeats-read-an-old-clock.md) | The same age excuses, by the grid's own clock. It now runs at the end, and judges a request's first such answer. |
 | `onChange` passes over a request to finalize | The old was wrong | It indexed a lane which that request lacks. The loss still strikes at the operator's change. |
-| `checkStudy` no longer excuses late faults under semantics 6 | Stricter | |
+| `checkStudy` no longer excuses late faults under semantics 7 | Stricter | |
 | `checkCommit` is split, and also takes commits that other lanes count | Stricter | |
 | The three marked tests of open seeds are gone | Stricter | Their seeds must pass in `TestSeedsThatOnceFailed`. |
 | `TestWindowsThatPassBetweenTwoHoldersLeaveNoOutcomeUnknown`, `TestAHolderThatIsCutOffLetsGoBeforeItsStandbyTakesOver` and `TestTwoAgentsOnOneDeviceAreNoticed` take the machine in charge, not the first | As strict | Times and assertions are the same. |

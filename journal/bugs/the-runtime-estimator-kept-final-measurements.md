@@ -6,7 +6,7 @@
 
 **Cause.** The layer passed circuits on to `reprise.qiskit.Estimator`, which runs all of a circuit and then measures.
 
-**Fix.** `EstimatorV2` removes the final measurements from a copy, once for each circuit, so that pubs which share one are still stacked. Those in the middle stay.
+**Fix.** `EstimatorV2` removes the final measurements from a copy, once for each circuit, so that pubs which share one are still stacked. Those on which [something depends](measurements-that-conditions-read-were-changed.md) stay.
 
 **`reprise.qiskit.Estimator` keeps them, and warns.** For that Bell pair, Qiskit 2.5's `BackendEstimatorV2` gives -0.01 for XX and Aer 0.17's `EstimatorV2` 0.00, as it does. `StatevectorEstimator` refuses the circuit. So its value is right for the circuit as given, and to drop the measurements would change the results of released programs.
 

@@ -1,17 +1,20 @@
 """The processor that `reprise up --aer` serves, and the remedies that are tried on it, without a cluster."""
 
 import itertools
+from multiprocessing import get_context
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit, transpile
+from qiskit import ClassicalRegister, QuantumCircuit, transpile
+from qiskit.circuit.classical import expr
 from qiskit.circuit.library import efficient_su2
 from qiskit.circuit.random import random_circuit
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Operator, Statevector
+from qiskit.quantum_info import Operator, SparsePauliOp, Statevector
 
 from reprise.qiskit.options import STRATEGIES, SamplerOptions
 from reprise.qiskit.runtime import EstimatorV2, SamplerV2, Session, fake_provider
+from reprise.qiskit.sampling import _only_measured
 from reprise.qiskit.simulated import sampling
 from reprise.qiskit.simulated.lattices import LATTICES
 from reprise.qiskit.suppression import suppressed
@@ -118,3 +121,67 @@ def test_the_primitives_run_here_on_a_local_backend_and_refuse_what_that_cannot_
     )
     with pytest.raises(QiskitError, match=r"dynamical_decoupling\.enable is not carried out on fake_manila"):
         SamplerV2(NARROW, {"dynamical_decoupling": {"enable": True}}).run([measured])
+
+
+def estimates(circuit, paulis, **scheduling):
+    native = transpile(circuit, WIDE, seed_transpiler=1, **scheduling)
+    observables = [SparsePauliOp(each).apply_layout(native.layout) for each in paulis]
+    return EstimatorV2(WIDE).run([(native, observables)]).result()[0].data.evs
+
+
+def test_an_estimator_keeps_the_measurements_that_a_condition_reads():
+    teleport = QuantumCircuit(3, 3)
+    teleport.ry(1, 0)
+    teleport.h(1)
+    teleport.cx([1, 0], [2, 1])
+    teleport.h(0)
+    teleport.measure([0, 1], [0, 1])
+    with teleport.if_test((1, 1)):
+        teleport.x(2)
+    with teleport.if_test((0, 1)):
+        teleport.z(2)
+    teleport.measure(2, 0)
+    assert estimates(teleport, ["ZII", "XII"]) == pytest.approx([np.cos(1), np.sin(1)], abs=0.25)
+
+
+def test_an_estimator_ignores_final_measurements_that_a_schedule_has_padded():
+    pair = QuantumCircuit(3, 3)
+    pair.h(0)
+    pair.cx(0, 1)
+    pair.delay(2, 2, "us")
+    pair.measure(range(3), range(3))
+    assert estimates(pair, ["IXX"], scheduling_method="asap") == pytest.approx([1], abs=0.25)
+
+
+@pytest.mark.parametrize("form", ["bit", "register", "expression", "switch", "while", "nested"])
+def test_a_twirl_inverts_no_bit_that_a_condition_reads(form):
+    circuit, body = QuantumCircuit(2, 1), QuantumCircuit(1)
+    circuit.add_register(steering := ClassicalRegister(1))
+    circuit.measure([0, 1], [0, 1])
+    body.x(0)
+    if form == "switch":
+        circuit.switch(steering, [(1, body)], [1], [])
+    elif form == "while":
+        circuit.while_loop((steering, 1), body, [1], [])
+    elif form == "nested":
+        with circuit.for_loop(range(2)), circuit.if_test((steering, 1)):
+            circuit.x(1)
+    else:
+        conditions = {"bit": (steering[0], 1), "register": (steering, 1), "expression": expr.logic_not(steering[0])}
+        circuit.if_test(conditions[form], body, [1], [])
+    assert _only_measured(circuit) == [0]
+
+
+def repeat_until_success():
+    circuit = QuantumCircuit(1, 1)
+    with circuit.while_loop((0, 0)):
+        circuit.reset(0)
+        circuit.h(0)
+        circuit.measure(0, 0)
+    return shares(WIDE, transpile(circuit, WIDE, seed_transpiler=1), 2000).tolist()
+
+
+def test_each_round_of_a_while_loop_has_errors_of_its_own():
+    # Nothing can interrupt Aer in this process.
+    with get_context("spawn").Pool(1) as pool:
+        assert pool.apply_async(repeat_until_success).get(120) == [0, 1]

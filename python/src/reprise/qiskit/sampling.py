@@ -11,8 +11,6 @@ from dataclasses import replace
 
 import numpy as np
 from qiskit import QuantumCircuit
-from qiskit.circuit import ClassicalRegister, Clbit
-from qiskit.circuit.classical import expr
 from qiskit.primitives import DataBin
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.transpiler import Target
@@ -20,6 +18,7 @@ from qiskit.transpiler import Target
 from .._batching import MAX_SHOTS
 from .._wire import Json
 from ..session import Command
+from .conditions import bits_read
 from .errors import CannotRun
 from .folding import is_entangling, written_out
 from .options import SamplerOptions
@@ -77,10 +76,6 @@ def _registers(circuit: QuantumCircuit) -> list[list[object]]:
 
 def _only_measured(circuit: QuantumCircuit) -> list[int]:
     """The bits that nothing but measurements uses. Only these can be inverted, and be put right afterwards."""
-    measured, used = set[Clbit](), set[Clbit]()
-    for each in circuit.data:
-        (measured if each.name == "measure" else used).update(each.clbits)
-        for side in (each.operation.lvalue, each.operation.rvalue) if each.name == "store" else ():
-            for read in (it.var for it in expr.iter_vars(side)):
-                used.update(read if isinstance(read, ClassicalRegister) else [read])
-    return [n for n, bit in enumerate(circuit.clbits) if bit in measured and bit not in used]
+    measured = {each.clbits[0] for each in circuit.data if each.name == "measure"}
+    measured -= {bit for each in circuit.data for bit in bits_read(each)}
+    return [n for n, bit in enumerate(circuit.clbits) if bit in measured]

@@ -2,12 +2,14 @@
 
 import copy
 import warnings
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import asdict
 from functools import partial
 from typing import Any
 
 from qiskit import QuantumCircuit
+from qiskit.circuit import Clbit, Qubit
 from qiskit.primitives import (
     BackendEstimatorV2,
     BackendSamplerV2,
@@ -23,6 +25,7 @@ from qiskit.transpiler.passes import GatesInBasis
 
 from ..._wire import Json
 from ..backend import RepriseBackend
+from ..conditions import bits_read
 from ..errors import CannotRun
 from ..options import PrimitiveOptions
 from ..primitives import Estimator, Sampler, _options
@@ -124,7 +127,24 @@ def _placed(backend: RepriseBackend, circuit: QuantumCircuit) -> QuantumCircuit:
 
 
 def _unmeasured(circuit: QuantumCircuit) -> QuantumCircuit:
-    return circuit.remove_final_measurements(inplace=False) if "measure" in circuit.count_ops() else circuit
+    """Leaves out the measurements on which nothing depends, and the delays with which a schedule pads them."""
+    if "measure" not in circuit.count_ops():
+        return circuit
+    used, read, dropped = set[Qubit](), set[Clbit](), set[int]()
+    padding = defaultdict(list)
+    for n, each in reversed(list(enumerate(circuit.data))):
+        if each.name == "delay":
+            padding[each.qubits[0]].append(n)
+        elif each.name == "measure" and each.qubits[0] not in used and each.clbits[0] not in read:
+            dropped.update([n], padding.pop(each.qubits[0], ()))
+        elif each.name != "barrier":
+            used.update(each.qubits)
+            read.update(bits_read(each))
+    bare = circuit.copy_empty_like()
+    for n, each in enumerate(circuit.data):
+        if n not in dropped:
+            bare._append(each)
+    return bare
 
 
 class SamplerV2(_Primitive, BaseSamplerV2):

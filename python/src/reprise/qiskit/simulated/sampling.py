@@ -10,9 +10,9 @@ import numpy as np
 import rustworkx
 from numpy.typing import NDArray
 from qiskit import QuantumCircuit
-from qiskit.circuit import CircuitInstruction, Instruction, Measure, Reset
+from qiskit.circuit import CircuitInstruction, Clbit, Instruction, Measure, Reset
 from qiskit.circuit.library import IGate, UnitaryGate, ZGate
-from qiskit.quantum_info import pauli_basis
+from qiskit.quantum_info import Kraus, pauli_basis
 from qiskit_aer import AerSimulator
 from qiskit_aer.noise import PauliError, QuantumError
 from scipy.sparse import coo_array
@@ -117,15 +117,20 @@ class _Mixture(_Described, QuantumError):
 
 
 @lru_cache(4096)
-def _depolarising(qubits: int, chance: float) -> Instruction:
+def _depolarising(qubits: int, chance: float, looped: bool) -> Instruction:
     each = min(chance, 1) / 4**qubits
-    return _Paulis(pauli_basis(qubits), [1 - each * (4**qubits - 1), *[each] * (4**qubits - 1)]).to_instruction()
+    return _drawn(_Paulis(pauli_basis(qubits), [1 - each * (4**qubits - 1), *[each] * (4**qubits - 1)]), looped)
 
 
 @lru_cache(4096)
-def _decay(fall: float, flip: float) -> Instruction:
+def _decay(fall: float, flip: float, looped: bool) -> Instruction:
     flip = min(flip, 1 - fall)
-    return _Mixture([(IGate(), 1 - fall - flip), (ZGate(), flip), (Reset(), fall)]).to_instruction()
+    return _drawn(_Mixture([(IGate(), 1 - fall - flip), (ZGate(), flip), (Reset(), fall)]), looped)
+
+
+def _drawn(error: _Paulis | _Mixture, looped: bool) -> Instruction:
+    """Aer draws an error once for a shot, so it would recur in every round of a while loop. A channel acts anew."""
+    return (Kraus(error.to_quantumchannel()) if looped else error).to_instruction()
 
 
 def _rounded(chance: float) -> float:
@@ -151,39 +156,43 @@ class _Group:
         circuit.add_bits(self._whole.clbits)
         circuit.add_register(*self._whole.cregs)
         self._add(circuit, self._steps + self._last)
+        if any(each.kind == "flow" for each in self._steps):
+            # Aer drops what follows the last measurement, and then cannot jump to the end of a block.
+            circuit.add_bits([spare := Clbit()])
+            circuit.measure(0, spare)
         return circuit
 
-    def _add(self, circuit: QuantumCircuit, steps: Sequence[Step]) -> None:
+    def _add(self, circuit: QuantumCircuit, steps: Sequence[Step], looped: bool = False) -> None:
         for each in steps:
             if each.kind == "flow":
-                circuit.append(self._flow(circuit, *each.value), circuit.qubits, circuit.clbits)
+                circuit.append(self._flow(circuit, looped, *each.value), circuit.qubits, circuit.clbits)
                 continue
             qubits = [circuit.qubits[self._place[n]] for n in each.qubits]
-            for operation in self._operations(each):
+            for operation in self._operations(each, looped):
                 circuit._append(CircuitInstruction(operation, qubits))
             if each.kind == "measure":
                 circuit._append(CircuitInstruction(Measure(), qubits, [circuit.clbits[each.bits[0]]]))
 
-    def _operations(self, step: Step) -> Iterator[Instruction]:
+    def _operations(self, step: Step, looped: bool) -> Iterator[Instruction]:
         if step.kind == "gate":
             yield UnitaryGate(step.value[0], check_input=False)
             if step.value[1]:
-                yield _depolarising(len(step.qubits), _rounded(step.value[1]))
+                yield _depolarising(len(step.qubits), _rounded(step.value[1]), looped)
         elif step.kind == "decay":
-            yield _decay(*map(_rounded, step.value))
+            yield _decay(*map(_rounded, step.value), looped)
         elif step.kind == "reset":
             yield Reset()
         elif not self._last:  # Aer crashes on a readout error before a condition, so the qubit itself flips.
             up, down = step.value
-            yield from (_depolarising(1, _rounded(2 * up)), _decay(_rounded(down - up), 0))
+            yield from (_depolarising(1, _rounded(2 * up), looped), _decay(_rounded(down - up), 0, looped))
 
-    def _flow(self, outer: QuantumCircuit, operation: Any, blocks: list[list[Step]]) -> Instruction:
+    def _flow(self, outer: QuantumCircuit, looped: bool, operation: Any, blocks: list[list[Step]]) -> Instruction:
         """The same operation, over all of the group's qubits and bits."""
         if not blocks:
             return type(operation)(outer.num_qubits, outer.num_clbits)
         bodies = [outer.copy_empty_like() for _ in blocks]
         for body, steps in zip(bodies, blocks, strict=True):
-            self._add(body, steps)
+            self._add(body, steps, looped or operation.name == "while_loop")
         return operation.replace_blocks(bodies)
 
     def _chosen(self, steps: list[Step]) -> tuple[dict[str, Any], float]:

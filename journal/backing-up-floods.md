@@ -13,6 +13,7 @@ So a gateway reads a flood as fast as the lane admits it, and the rest waits in 
 - A connection that two callers have used, such as a proxy's, is always read. So a flood through a shared proxy costs what it did.
 - Calls in a batch or a pipe do not count. The project's clients send those, and heed refusals.
 - Messages count only once refused. One that waits may be for a lane that is down, and would hold up those for the others.
+- A refusal for want of room [does not count](bugs/a-wait-for-room-held-up-a-cancellation.md).
 - The researcher's own cancellation waits behind their flood, if it is on the same connection.
 
 ## Numbers

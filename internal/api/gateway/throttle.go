@@ -100,9 +100,9 @@ func countPending(ctx context.Context) (done func()) {
 	return func() { p.add(-1) }
 }
 
-// countRefusal takes the outcome of a request.
+// countRefusal takes the outcome of a request. A wait for room does not count: it may last until the same connection brings a cancellation.
 func countRefusal(ctx context.Context, err error) {
-	if refusal, coded := errors.AsType[*connect.Error](err); coded && refusal.Code() == connect.CodeResourceExhausted {
+	if refusal, coded := errors.AsType[*connect.Error](err); coded && refusal.Code() == connect.CodeResourceExhausted && refusal.Meta().Get(NoRoomHeader) == "" {
 		if ms, err := strconv.Atoi(refusal.Meta().Get(RetryHeader)); err == nil {
 			time.AfterFunc(min(time.Duration(ms)*time.Millisecond, longestHint), countPending(ctx))
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -87,4 +88,21 @@ func TestAFloodBacksUpInItsSenderUnlessOthersShareItsConnection(t *testing.T) {
 			calls.Wait()
 		})
 	}
+}
+
+func TestSubmissionsThatWaitForRoomHoldUpNoConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &connection{all: &connections{door: newDoor()}}
+		c.throttle.usedBy("ada")
+		ctx, full := context.WithValue(t.Context(), connectionKey{}, c), exhausted(roomHint, errors.New("no room"))
+		full.Meta().Set(NoRoomHeader, "1")
+		for range mostPending {
+			countRefusal(ctx, full)
+		}
+		countRefusal(ctx, overloaded(longestHint, errors.New("busy")))
+		if pending := c.throttle.pending.Load().await(); pending != 1 {
+			t.Errorf("%d requests are pending, and only one was refused for overload", pending)
+		}
+		time.Sleep(longestHint)
+	})
 }

@@ -11,3 +11,5 @@
 **Test.** `TestSubmissionsThatWaitForRoomHoldUpNoConnection`.
 
 **Cost.** A caller who repeats such a submission blindly is read as fast as in 00ee13eb.
+
+**What is left.** On three crowded cores the tester's calls still took 2 s, where 00ee13eb took 0.1 s at most. By reading, the 8,000 repeats a second are each pending until they are refused, so this is the wait behind one's own flood that the rule accepts. A second connection avoids it.

@@ -71,7 +71,7 @@ func NewContent(name string, from io.ReaderAt, size int64) (*Content, error) {
 // SHA256 is in hexadecimal.
 func (c *Content) SHA256() string { return hex.EncodeToString(c.layout.Sha256) }
 
-// Under stores the content under a key in place of its hash. Only a runner may, for the list of what a script has left.
+// Under stores the content under a key in place of its hash. That is for what a script's record keeps outside its log.
 func (c *Content) Under(key [sha256.Size]byte) *Content {
 	c.layout.Sha256 = key[:]
 	return c
@@ -200,9 +200,23 @@ func (u *upload) send(ctx context.Context, content *Content, i int) error {
 // Download writes the file of a job that has a SHA-256, given in hexadecimal. If a node fails, it goes on at another from where it was.
 // It returns nil only if all that it wrote has that hash.
 func (c *Client) Download(ctx context.Context, job uint64, hash string, to io.Writer) error {
-	sum, written, buffer := sha256.New(), 0, make([]byte, 256<<10)
+	sum := sha256.New()
+	err := c.download(ctx, job, hash, io.MultiWriter(to, sum))
+	if err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
+		return connect.NewError(connect.CodeDataLoss, fmt.Errorf("what came as job %d's file %s has another hash", job, hash))
+	}
+	return err
+}
+
+// DownloadKeyed is Download for a content that was stored Under a key. Only the node can check that.
+func (c *Client) DownloadKeyed(ctx context.Context, job uint64, key [sha256.Size]byte, to io.Writer) error {
+	return c.download(ctx, job, hex.EncodeToString(key[:]), to)
+}
+
+func (c *Client) download(ctx context.Context, job uint64, hash string, to io.Writer) error {
+	written, buffer := 0, make([]byte, 256<<10)
 	query := fmt.Sprintf("?job=%d&sha256=%s&offset=", job, url.QueryEscape(hash))
-	err := c.newTransfer().persist(inOneHistory(ctx), func(ctx context.Context, url string, moved func()) (gained bool, refused, _ error) {
+	return c.newTransfer().persist(inOneHistory(ctx), func(ctx context.Context, url string, moved func()) (gained bool, refused, _ error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint(url, query, written), nil)
 		if err != nil {
 			return false, err, nil
@@ -217,7 +231,7 @@ func (c *Client) Download(ctx context.Context, job uint64, hash string, to io.Wr
 			for n := 0; err == nil && filled < len(buffer); filled += n {
 				n, err = watchedReader{body, moved}.Read(buffer[filled:])
 			}
-			if _, err := io.MultiWriter(to, sum).Write(buffer[:filled]); err != nil {
+			if _, err := to.Write(buffer[:filled]); err != nil {
 				return gained, err, nil
 			}
 			written, gained = written+filled, gained || filled > 0
@@ -227,10 +241,6 @@ func (c *Client) Download(ctx context.Context, job uint64, hash string, to io.Wr
 		}
 		return gained, nil, err
 	})
-	if err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
-		return connect.NewError(connect.CodeDataLoss, fmt.Errorf("what came as job %d's file %s has another hash", job, hash))
-	}
-	return err
 }
 
 // Script summarises the record of a Python script's job, and so lists its inputs and outputs.

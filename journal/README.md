@@ -153,6 +153,7 @@ from, and *early trials* are the measurements behind it.
 | [notebooks](notebooks.md) | Cells in the script's own process, and a copy that the host builds |
 | [debugging-scripts](debugging-scripts.md) | pdb on a rerun: the terminal, recorded steps, threads and clocks |
 | [script-folders](script-folders.md) | Every start of a script begins with the files that its job first found |
+| [publishing](publishing.md) | Which start owns a script's folder, and how its changes are merged with the user's |
 | [packages](packages.md) | A script's own packages: a recorded layer over a runner's environment |
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
 | [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |

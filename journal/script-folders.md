@@ -10,15 +10,15 @@ They made more bugs than they closed. Six stayed as marked tests, in which a job
 ## The rule
 
 1. The first start runs in the user's folder. Before it, the cache gets a listing of the script's and working folders, and one synced pack of their files, smallest first, up to 256 MiB.
-2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links, or copies if they were renamed, or [stand-ins](bugs/anothers-large-file-stopped-a-resume.md) if they have changed. A folder that is new to the job gets its own baseline, of [only what the job first found](bugs/a-moved-folder-passed-for-a-new-one.md).
+2. A resume runs there only if the folder is unchanged. Otherwise it runs in a copy, which bubblewrap mounts at the same path. Larger files are hard links until Python writes them or gives them to a program, or copies if they were renamed, or [stand-ins](bugs/anothers-large-file-stopped-a-resume.md) if they have changed. A folder that is new to the job gets its own baseline, of [only what the job first found](bugs/a-moved-folder-passed-for-a-new-one.md).
 3. A step's effects are the difference between listings before and after it. It is skipped only if each file is as it found it, and the new content is at hand: in the record, the cache, or the user's folder. An addition needs only a file that this start has written.
-4. When the script ends, its changes are published. Publishing only creates, extends and renames, so it can be cut off anywhere.
+4. When the script ends, [the start that owns the folder merges its changes](publishing.md). No file loses its bytes before they have another name, so that can be cut off anywhere.
 
 The resume shows which files are the job's by writing them again. Nothing is ever taken back, which is what [lost files](same-work.md#not-chosen) before.
 
 ## What is still noted, and why that is no guess
 
-`names.py` notes the paths that Python opens for writing. No change is found or missed by them. They settle two questions that listings cannot, and a wrong answer to either loses nothing.
+`names.py` notes the paths that Python opens for writing. It also notes those that it moves or gives a mode. They settle questions that listings cannot, and a wrong answer to either loses nothing.
 
 | Question | Named by the script | Not named |
 |---|---|---|
@@ -90,9 +90,9 @@ Only the first and last were built.
 - A resume lacks what others added after the job began, such as a file that tells it to stop. One whose absence ends the script is admitted to the next resume.
 - A file that somebody made during a step and removed later comes back if the step ran a program, and is otherwise set aside. The record has the names and hashes of such files.
 - What a killed program left under a name that does not repeat stays.
-- A resume that updates a hard-linked large file changes the user's own at once, and `gzip` refuses such a file.
+- Compiled code that updates a hard-linked large file changes the user's own at once. So does a program that is not given its name, or is given one of over 4 GiB.
 - A large file that has changed stops a resume that opens it, even only to add to it. Without mounts or leases, or above 1,000 such files, the resume does not begin. Its stand-in uses no blocks, as `du` shows.
-- A file that a resume rewrites is a new one, without the old one's owner, access list or hard links outside the folder.
+- A program that walks the folder during a resume, hidden folders included, finds the copy.
 - A resume cannot rename its own folder. Unless root runs it, bubblewrap shows it other users' files as nobody's, and ignores set-user-ID bits.
 - A new folder may [lack a file](limits.md#a-removed-file-and-a-missing-one) that the job first found. In one, a first file that differs is treated like a changed large one, and a file with a credential's name is taken as it is.
 - NFS and macOS have not been tried. Their paths were, by turning off inotify and mounts.

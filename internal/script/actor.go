@@ -27,6 +27,8 @@ const (
 	claimPatience, claimPoll = time.Minute, 10 * time.Millisecond
 	// After so long a rest, a round trip before the next command costs little.
 	longRest = 50 * time.Millisecond
+	// After so many beats without the cluster, the job is about to read as interrupted.
+	doubtfulBeats = 3
 	// sharedMark is in the name of a strand that several threads or processes may run, and that has one answer for all.
 	sharedMark = "/shared:"
 )
@@ -87,6 +89,11 @@ func (a *actor) act(ctx context.Context, asked *request) ([]byte, error) {
 
 // actOnce sends a request's effects with its entry, so that the job takes both or neither.
 func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err error) {
+	if a.link.unsavedBeats.Load() >= doubtfulBeats { // Another start may have the job by now, so this script must not go on writing.
+		if _, err := a.link.confirm(ctx, message{}); err != nil {
+			return nil, err
+		}
+	}
 	entry := &asked.Entry
 	old, effects, lent := a.lender.lend(asked)
 	switch entry.Borrowed = lent; {

@@ -106,6 +106,12 @@ func (b *Bundle) nameOf(given, input, name string) (string, bool) {
 }
 
 func (b *Bundle) addTree(name, from string) error {
+	if found, err := os.Stat(from); err == nil {
+		if b.Manifest.Times == nil {
+			b.Manifest.Times = map[string]int64{}
+		}
+		b.Manifest.Times[name] = found.ModTime().UnixNano()
+	}
 	if !isFolder(from) {
 		return b.add(name, from, true)
 	}

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -112,7 +113,19 @@ func (b *Bundle) write(ctx context.Context, folder string, files []record.File, 
 			return err
 		})
 	}
+	defer b.date(folder, files)
 	return writing.Wait()
+}
+
+// date gives some files below a folder, and the folders around them, their recorded times.
+func (b *Bundle) date(folder string, files []record.File) {
+	for _, file := range files {
+		for name := file.Name; name != "." && filepath.IsLocal(name); name = path.Dir(name) {
+			if at, isKnown := b.Manifest.Times[name]; isKnown {
+				_ = os.Chtimes(filepath.Join(folder, name), time.Time{}, time.Unix(0, at)) // Not every file system lets it.
+			}
+		}
+	}
 }
 
 func sizeOf(files []record.File) (size int64) {
@@ -133,16 +146,27 @@ func (b *Bundle) copy(ctx context.Context, file record.File, to io.Writer) error
 	return err
 }
 
-// clear undoes unpack, but leaves whatever the script has written.
+// refill gives the recorded files to a folder that may have been used. Of a file that differs, it keeps an input that the
+// job may have changed there, and sets any other aside.
+func (b *Bundle) refill(ctx context.Context, folder string, job uint64, hasRun bool, o Options) error {
+	var lacking []record.File
+	for _, file := range b.Manifest.Files {
+		_, missing := os.Lstat(filepath.Join(folder, file.Name))
+		if b.liesIn(folder, file) || missing == nil && file.Input && hasRun {
+			continue
+		} else if aside, err := workspace.SetAside(folder, file.Name, job); err != nil {
+			return err
+		} else if missing == nil {
+			o.note("What %s had as %s is now in %s.", folder, file.Name, aside)
+		}
+		lacking = append(lacking, file)
+	}
+	return b.write(ctx, folder, lacking, o)
+}
+
+// clear undoes refill, but leaves whatever the script has written.
 func (b *Bundle) clear(folder string) {
 	for _, file := range b.Manifest.Files {
-		if !filepath.IsLocal(file.Name) || !b.liesIn(folder, file) {
-			continue
-		}
-		// Each removal fails if the folder still holds something.
-		for name := file.Name; os.Remove(filepath.Join(folder, name)) == nil && name != "."; {
-			name = path.Dir(name)
-			_ = os.RemoveAll(filepath.Join(folder, name, bytecodeFolder))
-		}
+		workspace.RemoveRecorded(folder, file.Name, func(path string) bool { return copyChecked(path, file.SHA256, io.Discard) == nil })
 	}
 }

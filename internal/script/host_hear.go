@@ -58,7 +58,9 @@ func (h *host) hear(asked *request) error {
 			here.Lock = h.packages.Lock
 		}
 		if here.Format, here.Edition, h.began = h.record.Manifest.Format, h.edition, true; h.greet != nil {
-			h.greet(here)
+			if err := h.greet(here); err != nil {
+				return err
+			}
 		}
 		if wanted := packages.UnmetPython(h.source, here.Python); wanted != "" && h.notices != nil {
 			h.say(fmt.Sprintf("the script asks for Python %.100s, and runs under %s; choose another with --python, or on a runner with --env", wanted, here.Python))

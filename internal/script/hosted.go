@@ -57,6 +57,7 @@ func (h Hosted) isolation() *process.Isolation {
 }
 
 // unpack links the files that would take the script's folder past copiedBytes, since a sandbox has that in memory.
+// Only a sandbox keeps the script from changing a file behind a link, which would be lost.
 func (h Hosted) unpack(ctx context.Context, b *Bundle) (site, error) {
 	fetch := b.fetch
 	b.fetch = func(ctx context.Context, sha256 string, to io.Writer) error {
@@ -65,7 +66,7 @@ func (h Hosted) unpack(ctx context.Context, b *Bundle) (site, error) {
 	var copied, linked []record.File
 	left := min(copiedBytes, h.MemoryMiB<<20/4)
 	for _, file := range b.Manifest.Files {
-		if size := max(file.Size, 0); size <= left {
+		if size := max(file.Size, 0); size <= left || h.Isolation == nil {
 			copied, left = append(copied, file), left-size
 		} else {
 			linked = append(linked, file)
@@ -78,6 +79,7 @@ func (h Hosted) unpack(ctx context.Context, b *Bundle) (site, error) {
 			err = cmp.Or(os.MkdirAll(filepath.Dir(link), 0o777), os.Symlink(filepath.Join(h.keptOnDisk(), file.Name), link))
 		}
 	}
+	b.date(h.Folder, linked)
 	return site{h.Folder, h.Folder}, err
 }
 

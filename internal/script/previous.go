@@ -13,6 +13,13 @@ import (
 // FitCluster is for one that may have runners of the last release, which install nothing. It refuses requirements that the user
 // has given. A script's own block is passed over with a warning, so that the script runs as it did under that release.
 func (b *Bundle) FitCluster(ctx context.Context, api *client.Client, isGiven bool, warn func(format string, args ...any)) error {
+	if b.Manifest.Times != nil {
+		if keeps, err := keepsFolders(ctx, api); err != nil {
+			return err
+		} else if !keeps {
+			b.Manifest.Times = nil
+		}
+	}
 	if len(b.Manifest.Requirements) == 0 {
 		return nil
 	}

@@ -44,7 +44,16 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 		return end, err
 	}
 	if len(h.record.Environments) == 0 { // Its script has changed nothing yet.
-		Forget(in.job)
+		Forget(in.job, in.options.note)
+	} else if err := in.readFolders(ctx, h.record); err != nil {
+		return end, err
+	}
+	spare := filepath.Join(working, copyName(in.job.Id))
+	if first := firstOf(h.record).Working; !in.options.InPlace && isAround(working, h.record) {
+		if working = first; !isFolder(first) {
+			return in.runFromCopy(ctx, h, b, spare)
+		}
+		in.options.note("It goes on in the folder in which it began, %s.", first)
 	}
 	at, found := b.siteHere(working, in.job.Id)
 	for _, folder := range []string{working, b.Folder} {
@@ -56,19 +65,33 @@ func (in *incarnation) runAtSite(ctx context.Context, h *host, b *Bundle) (end r
 		end, err = in.runAmong(ctx, h, b, at, placing{isStale: !found})
 		// A copy can stand in for a script's folder, but not for the working folder.
 		lacking, _ := errors.AsType[*workspace.NoBaseline](err)
-		real, _ := filepath.EvalSymlinks(working) // Then nothing lies there.
-		if !errors.Is(err, errLinkedFile) && (lacking == nil || isWithin(real, lacking.Root)) {
+		real, _ := filepath.EvalSymlinks(filepath.Dir(spare)) // Then nothing lies there.
+		if !errors.Is(err, errLinkedFile) && !errors.As(err, new(workspace.Incomparable)) && (lacking == nil || isWithin(real, lacking.Root)) {
 			return end, err
 		}
 	}
-	return in.runFromCopy(ctx, h, b, filepath.Join(working, copyName(in.job.Id)))
+	return in.runFromCopy(ctx, h, b, spare)
+}
+
+// isAround reports whether a working folder is new to a job that began on a user's machine, and holds its first one or her home.
+// A script may name any file there in full, so a resume can neither hide those nor take them for the first folder's.
+func isAround(working string, r *record.Record) bool {
+	first := firstOf(r)
+	home, _ := os.UserHomeDir() // Without one, no folder has it.
+	real, _ := filepath.EvalSymlinks(working)
+	holds := func(folder string) bool {
+		target, _ := filepath.EvalSymlinks(folder) // It may be another machine's.
+		return folder != "" && isWithin(cmp.Or(target, folder), real)
+	}
+	return first.Working != "" && filepath.Base(first.Working) != copyName(r.Job.Id) && (holds(first.Working) || holds(home)) &&
+		!slices.ContainsFunc(r.Environments, func(e record.Environment) bool { return e.Working == working || e.Working == real })
 }
 
 func copyName(job uint64) string { return fmt.Sprint(workspace.OwnPrefix, job) }
 
 func (in *incarnation) runFromCopy(ctx context.Context, h *host, b *Bundle, folder string) (end record.End, err error) {
 	defer func() {
-		if !errors.Is(context.Cause(ctx), errDismissed) { // The next incarnation may be running there.
+		if !errors.Is(context.Cause(ctx), errDismissed) && !errors.Is(err, errDismissed) { // The next incarnation may be running there.
 			b.clear(folder)
 		}
 	}()
@@ -76,7 +99,7 @@ func (in *incarnation) runFromCopy(ctx context.Context, h *host, b *Bundle, fold
 	if how.isStale = in.hasBaseline(at); how.isStale {
 		err = os.MkdirAll(folder, 0o777)
 	} else {
-		_, err = b.unpack(ctx, folder, in.options)
+		err = b.refill(ctx, folder, in.job.Id, len(h.record.Environments) > 0 && (in.options.InPlace || b.Manifest.Format >= 3), in.options)
 	}
 	if err != nil {
 		return end, err
@@ -95,6 +118,11 @@ func (in *incarnation) runAmong(ctx context.Context, h *host, b *Bundle, at site
 	if how.isCopy {
 		in.options.note("It runs from a copy of its recorded files in %s, where any that it writes will stay.", at.folder)
 	}
+	defer func() {
+		if errors.Is(err, workspace.ErrSuperseded) || err != nil && h.workspace != nil && h.workspace.CheckTurn() != nil {
+			err = fmt.Errorf("%w, since %w", errDismissed, ErrResumedElsewhere)
+		}
+	}()
 	hosts, scripts := at, at
 	if !in.options.Sandbox && b.Manifest.Format >= 3 {
 		if h.workspace, err = in.openWorkspace(ctx, h.record, b, at, how); err != nil {
@@ -112,6 +140,9 @@ func (in *incarnation) runAmong(ctx context.Context, h *host, b *Bundle, at site
 	if end, err = h.run(ctx, in.python, &b.Manifest, scripts); err == nil {
 		err = h.blamesSite(at, end.Error)
 	}
+	if err == nil && h.workspace != nil && h.workspace.IsPrivate() { // A start on another machine may have the job by now.
+		_, err = in.link.confirm(ctx, message{})
+	}
 	if err == nil && h.workspace != nil {
 		if err = h.workspace.Publish(ctx); errors.As(err, new(*workspace.Unpublished)) {
 			in.unpublished, err = err, nil
@@ -124,7 +155,9 @@ func siteOf(at workspace.Site) site { return site{at.Folder, at.Working} }
 
 // blamesSite keeps a job open whose script may have failed only because its folders are not those of an unbroken run.
 func (h *host) blamesSite(at site, failure string) error {
-	if strings.HasPrefix(failure, "FileExistsError") && h.workspace != nil && h.workspace.IsAsIs() {
+	if err := h.workspace.Blames(failure); err != nil {
+		return err
+	} else if strings.HasPrefix(failure, "FileExistsError") && h.workspace != nil && h.workspace.IsAsIs() {
 		return &workspace.NoBaseline{Root: at.working}
 	} else if len(h.record.Environments) == 0 || !strings.HasPrefix(failure, "FileNotFoundError") {
 		return nil
@@ -146,11 +179,13 @@ func storeOf(job *reprisev1.Job) (workspace.Store, error) {
 }
 
 // Forget frees what this machine keeps for the resumes of a job that has ended.
-func Forget(job *reprisev1.Job) {
+func Forget(job *reprisev1.Job, note func(format string, args ...any)) {
 	if record.ManifestOf(job.Spec) == nil && !job.ArgsOmitted {
 		return
 	} else if store, err := storeOf(job); err == nil {
-		store.Forget()
+		for _, kept := range store.Forget() {
+			note("What a resume wrote, and its folder lacks, stays in %s.", kept)
+		}
 	}
 }
 
@@ -175,7 +210,7 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 		recorded[file.Name] = true
 	}
 	return workspace.Open(store, workspace.Start{
-		Site: workspace.Site{Folder: at.folder, Working: at.working}, InPlace: in.options.InPlace, IsStale: how.isStale,
+		Site: workspace.Site{Folder: at.folder, Working: at.working}, Turn: in.number, InPlace: in.options.InPlace, IsStale: how.isStale,
 		CanMount: process.CanBind, Note: in.options.note, First: firstOf(r),
 		IsRecorded: func(name string) bool { return recorded[name] }, MayBeSecret: hasCredentialsName,
 		Complete: func(folder string) error { return b.complete(ctx, folder, at.folder, in.options) },
@@ -188,6 +223,8 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 			}
 			if !past.HasRun && !how.isNew && len(r.Environments) > 0 {
 				past.Found, past.TakesAsIs = r.Environments[0].Found, past.TakesAsIs && r.Environments[0].Found == ""
+			}
+			if !past.HasRun && !how.isNew && (len(r.Environments) > 0 || r.Manifest.Hosted) {
 				past.Written = func() []workspace.Written { return at.written(ctx, r) }
 			}
 			return past
@@ -202,6 +239,7 @@ func firstOf(r *record.Record) (first workspace.First) {
 			first = workspace.First{Prints: e.Prints, Site: workspace.Site{Folder: e.Folder, Working: e.Working}, Read: r.Notices.Unrecorded}
 		}
 	}
+	first.IsRecordOnly = r.Manifest.Hosted
 	return first
 }
 
@@ -291,6 +329,10 @@ type fileQuestion struct {
 	Paths          [][]byte
 	Name           string
 	Size, Modified int64
+	Start          int64
+	Hash           string
+	Use            workspace.Use
+	Group          int
 	Ran            bool
 }
 
@@ -318,6 +360,13 @@ func (h *host) answerOfFiles(asked *request) (answer any, err error) {
 		}
 		number, _ := errors.AsType[syscall.Errno](call(w.Outside(string(q.Paths[0])), w.Outside(string(q.Paths[1]))))
 		return int(number), nil
+	case len(q.Paths) == 1 && asked.Name == "chown":
+		number, _ := errors.AsType[syscall.Errno](syscall.Lchown(w.Outside(string(q.Paths[0])), -1, q.Group))
+		return int(number), nil
+	case len(q.Paths) == 1 && asked.Name == "unshare":
+		return nil, w.Unshare(string(q.Paths[0]), q.Use)
+	case len(q.Paths) == 1 && asked.Name == "lend":
+		return w.Lend(workspace.Written{Path: string(q.Paths[0]), Hash: q.Hash, Start: q.Start, Size: q.Size}, asked.passed)
 	case asked.Name == "skipped":
 		return w.Skipped(), nil
 	case asked.Name == "restored":

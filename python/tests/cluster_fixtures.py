@@ -52,6 +52,13 @@ def scripts(cluster, user, client, tmp_path):
 
 
 @pytest.fixture
+def elsewhere(tmp_path):
+    """An empty folder beside that of `scripts`."""
+    (folder := tmp_path / "a new folder").mkdir()
+    return folder
+
+
+@pytest.fixture
 def admin(cluster):
     return cluster.operator.admin
 

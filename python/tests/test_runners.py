@@ -294,6 +294,10 @@ def test_a_runner_without_a_sandbox_takes_only_its_owners_scripts(grid, submit, 
         (tmp_path / program).symlink_to(shutil.which(program))
     with another_runner(grid, "--owner=ada", f"--env=bare={sys.executable}", PATH=str(tmp_path)) as bare:
         cancel_with_its_stray(submit(STRAY, tmp_path, env="bare", client=researcher(grid, "ada")), str(tmp_path))
+        (large := tmp_path / "large").write_bytes(bytes(40 << 20))
+        updater = "open('large', 'r+').write('1')"
+        (trained := submit(updater, env="bare", inputs=[large], client=researcher(grid, "ada"))).result(PATIENCE_S)
+        assert trained.outputs["large"][:1] == b"1"
         assert others.status().state == "starting" and "sandbox" in others.status().waiting_for
         assert "environments: bare; no sandbox, so only for ada" in grid.cli("cluster")
         orphan = submit(STRAY, tmp_path, env="bare", client=researcher(grid, "ada"))
@@ -314,6 +318,25 @@ def test_a_runner_that_is_removed_hands_its_script_to_another(grid, submit):
         with another_runner(grid, flag):
             job.result(PATIENCE_S)
     assert job.output().split() == [str(i) for i in range(50)]
+
+
+def test_inputs_keep_their_times(submit, tmp_path):
+    (tmp_path / "scans").mkdir()
+    (tmp_path / "scans/may").touch()
+    for name, at in ("scans/may", 5), ("scans", 6):
+        os.utime(tmp_path / name, (at, at))
+    source = "import os, reprise; reprise.set_result([*map(os.path.getmtime, ['scans/may', 'scans'])])"
+    assert submit(source, inputs=[tmp_path / "scans"]).result(PATIENCE_S) == [5, 6]
+
+
+def test_a_takeover_has_only_the_recorded_files(grid, submit, tmp_path):
+    (tmp_path / "yesterday").touch()
+    source = "import os, time; print(*os.listdir()); os.getenv('HERE') or time.sleep(999)"
+    eventually((job := submit(source)).output)
+    command = [grid.binary, "run", "--python", sys.executable, "--resume", str(job.id)]
+    environment = grid.environment | {"HERE": "1", "XDG_CACHE_HOME": str(grid.folder)}
+    said = subprocess.check_output(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S, text=True)
+    assert said.splitlines()[0] == "trial.py"
 
 
 def test_an_input_takes_none_of_a_scripts_memory(submit, tmp_path):

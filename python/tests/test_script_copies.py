@@ -207,7 +207,6 @@ def test_a_resume_can_rename_its_own_folder(scripts):
     scripts.to_the_end(HEAD + "add(1), stop(), os.rename(os.getcwd(), notes / 'done')")
 
 
-@pytest.mark.known_bug("its other name")
 def test_a_file_that_a_resume_rewrites_keeps_its_links_outside_the_folder(scripts):
     (scripts.folder / "rows").touch()
     (scripts.notes / "same").hardlink_to(scripts.folder / "rows")
@@ -215,7 +214,6 @@ def test_a_file_that_a_resume_rewrites_keeps_its_links_outside_the_folder(script
     assert (scripts.notes / "same").read_text() == "new", "its other name has the old content"
 
 
-@pytest.mark.known_bug("1 other link")
 def test_a_large_file_has_one_name_in_a_resume(scripts):
     with (scripts.folder / "large").open("wb") as large:
         large.truncate(257 << 20)

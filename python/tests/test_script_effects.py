@@ -50,7 +50,7 @@ numbers, holder.table = numpy.zeros(2), table
 
 
 @pytest.mark.parametrize("moves", [False, True])
-def test_a_skipped_step_leaves_its_files(scripts: Scripts, tmp_path, moves):
+def test_a_skipped_step_leaves_its_files(scripts: Scripts, elsewhere, moves):
     (scripts.folder / "data").mkdir()
     (scripts.folder / "data/old").write_text("old")
     first = scripts.run(
@@ -77,7 +77,7 @@ def test_a_skipped_step_leaves_its_files(scripts: Scripts, tmp_path, moves):
         """,
         *("--input", "data"),
     )
-    last = scripts.resume(first.job, folder=tmp_path if moves else None)
+    last = scripts.resume(first.job, folder=elsewhere if moves else None)
     assert len(first.lines) == 3 and first.lines == last.lines
     assert len(list(scripts.notes.glob("ran *"))) == 2
 
@@ -177,12 +177,12 @@ print([x for x, in kept.execute("select x from t")], list(h5py.File("large.h5"))
 
 
 @pytest.mark.parametrize("moves", [False, True])
-def test_a_resume_keeps_what_others_have_added_to_a_file_that_its_steps_update(scripts, tmp_path, moves):
+def test_a_resume_keeps_what_others_have_added_to_a_file_that_its_steps_update(scripts, elsewhere, moves):
     first = scripts.run(UPDATING)
     (scripts.folder / "all.json").write_text("[0, 1, 9]")
     with closing(sqlite3.connect(scripts.folder / "kept.db")) as database, database:
         database.execute("insert into t values (9)")
-    last = scripts.resume(first.job, folder=tmp_path) if moves else scripts.resume(first.job, in_place=True)
+    last = scripts.resume(first.job, folder=elsewhere) if moves else scripts.resume(first.job, in_place=True)
     rows = [0, 1, 2] if moves else [0, 1, 9, 2]
     assert last.lines == [f"{rows} ['0', '1', '2'] {rows}"], last.stderr
 

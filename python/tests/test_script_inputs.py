@@ -7,7 +7,7 @@ import sys
 from script_runs import finished
 
 
-def test_a_module_is_recorded_however_it_is_imported(scripts, tmp_path):
+def test_a_module_is_recorded_however_it_is_imported(scripts, elsewhere):
     (scripts.folder / "src").mkdir()
     (scripts.folder / "src/ising.py").write_text("energy = 7")
     first = scripts.run("""
@@ -16,7 +16,7 @@ def test_a_module_is_recorded_however_it_is_imported(scripts, tmp_path):
         print(__import__("isi" + "ng").energy)
         client.devices(), crash()
     """)
-    assert scripts.resume(first.job, folder=tmp_path).lines == ["7"]
+    assert scripts.resume(first.job, folder=elsewhere).lines == ["7"]
     (scripts.folder / "main.py").write_text((scripts.folder / "main.py").read_text().replace("crash()", "crash(2)"))
     second = finished(scripts.start("main.py"))
     (scripts.folder / "src/ising.py").write_text("energy = 88")
@@ -80,10 +80,10 @@ def test_a_script_may_add_to_its_own_hdf5_input(scripts):
     assert run.state == "succeeded", run.stderr
 
 
-def test_a_resume_that_misses_a_file_in_a_copy_does_not_end_the_job(scripts, tmp_path):
+def test_a_resume_that_misses_a_file_in_a_copy_does_not_end_the_job(scripts, elsewhere):
     (scripts.folder / "unrecorded").write_text("1")
     first = scripts.run("client.devices(), crash(), print(open('unrecorded').read())")
-    moved = scripts.resume(first.job, folder=tmp_path)
+    moved = scripts.resume(first.job, folder=elsewhere)
     assert moved.state == "interrupted" and str(scripts.folder) in moved.report["error"]
     assert scripts.resume(first.job).lines == ["1"]
 

@@ -34,7 +34,7 @@ def test_qiskit_names_things_alike_after_a_skipped_step(scripts):
 
 
 @pytest.mark.parametrize("kind", ["str", "pathlib.Path"])
-def test_a_skipped_steps_path_leads_into_the_present_folder(scripts, client, tmp_path, kind):
+def test_a_skipped_steps_path_leads_into_the_present_folder(scripts, client, elsewhere, kind):
     first = scripts.run(f"""
         @reprise.step
         def prepare():
@@ -45,18 +45,18 @@ def test_a_skipped_steps_path_leads_into_the_present_folder(scripts, client, tmp
         print(pathlib.Path(path).read_text(), isinstance(path, {kind}))
     """)
     shutil.rmtree(scripts.folder)
-    last = scripts.resume(first.job, tmp_path)
+    last = scripts.resume(first.job, elsewhere)
     assert (last.state, last.lines) == ("succeeded", ["data True"]), last.stderr
     assert [client.job(last.job).result()["where"]] == logged(client, last.job, "where")
 
 
-def test_a_skipped_steps_path_stays_if_only_the_old_folder_has_it(scripts, tmp_path):
+def test_a_skipped_steps_path_stays_if_only_the_old_folder_has_it(scripts, elsewhere):
     (scripts.folder / "large").write_text("data")
     first = scripts.run("""
         path = reprise.step(lambda: pathlib.Path("large").resolve())()
         reprise.step(os.path.getsize)(str(path)), client.devices(), crash(), print(path.read_text())
     """)
-    assert scripts.resume(first.job, tmp_path).lines == ["data"]
+    assert scripts.resume(first.job, elsewhere).lines == ["data"]
 
 
 _WORKERS = {

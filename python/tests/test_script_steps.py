@@ -80,7 +80,7 @@ def test_a_step_runs_again_unless_all_that_it_reaches_is_the_same(scripts):
     assert [a == b for a, b in zip(first.lines[1].split(), last.lines[1].split(), strict=True)] == [False] * 11
 
 
-def test_a_step_that_uses_the_client_is_skipped_in_another_folder(scripts, tmp_path):
+def test_a_step_that_uses_the_client_is_skipped_in_another_folder(scripts, elsewhere):
     first = scripts.run("""
         import cirq, logging, reprise.cirq, threading
         from qiskit import QuantumCircuit, transpile
@@ -96,7 +96,7 @@ def test_a_step_that_uses_the_client_is_skipped_in_another_folder(scripts, tmp_p
         print(measure(pathlib.Path.cwd()))
         client.devices(), crash()
     """)
-    last = scripts.resume(first.job, folder=tmp_path)
+    last = scripts.resume(first.job, folder=elsewhere)
     assert first.lines == last.lines != [] and "again" not in first.stderr + last.stderr
 
 

@@ -118,6 +118,8 @@ func (g *Gateway) findFile(ctx context.Context, id uint64, sha256 string) (files
 	sum, err := hex.DecodeString(sha256)
 	if err != nil || len(sum) != 32 {
 		return files.File{}, invalid("sha256 must be 64 hexadecimal digits; `reprise files %d` lists them", id)
+	} else if record.IsFoldersKey(sum) && access.CallerOf(ctx).User != known.owner {
+		return files.File{}, refuse(connect.CodePermissionDenied, "only its owner may read what job %d found in its folders", id)
 	}
 	return g.files.Find(ctx, job, sum)
 }
@@ -197,6 +199,13 @@ func (g *Gateway) getFile(w http.ResponseWriter, r *http.Request, id uint64) err
 		_, err := w.Write(data)
 		return err
 	}}
+	if key, _ := hex.DecodeString(query.Get("sha256")); record.IsFoldersKey(key) {
+		content, err := file.ReadKeyed(ctx, record.MaxFoldersBytes)
+		if err == nil {
+			_, _ = w.Write(content[offset:]) // The caller may have gone.
+		}
+		return err
+	}
 	// An answer that has begun ends short. Its caller learns why on asking for the rest.
 	if err := file.Copy(ctx, offset, out); out.offset == 0 {
 		return err

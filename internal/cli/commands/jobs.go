@@ -107,7 +107,7 @@ func endingCommand(command *cobra.Command, ask func(*client.Client, context.Cont
 			return err
 		} else if cancels {
 			if client.Final(job.State) {
-				script.Forget(job)
+				script.Forget(job, r.note)
 			}
 			return r.showJob(job)
 		}

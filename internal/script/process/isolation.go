@@ -65,7 +65,9 @@ func (i *Isolation) prefix(p *Python, s *Script, sockets string) []string {
 	for _, folder := range s.scratch() {
 		mounts = append(mounts, []string{"--size", fmt.Sprint(s.MemoryMiB << 20), "--tmpfs", folder})
 	}
-	return slices.Concat(i.view(p, s, mounts), noMounts, []string{"--", "/bin/sh", "-c", `/bin/cp -R /submitted/. "$0" && cd "$0" && exec "$@"`, s.Dir})
+	// Only GNU's cp can keep the times without the groups, which may not exist in the sandbox.
+	const begin = `{ /bin/cp -R --preserve=timestamps /submitted/. "$0" 2>/dev/null || /bin/cp -Rp /submitted/. "$0"; } && cd "$0" && exec "$@"`
+	return slices.Concat(i.view(p, s, mounts), noMounts, []string{"--", "/bin/sh", "-c", begin, s.Dir})
 }
 
 // view begins a command of bubblewrap under which a script sees only the system's programs, its Python and those mounts.

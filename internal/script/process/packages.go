@@ -50,7 +50,7 @@ func (p *Python) withPackages(environment []string, folder string) []string {
 
 // RunLimited runs a program that works for a script, under limits as in Script. None of its processes outlives the call.
 func RunLimited(ctx context.Context, command *exec.Cmd, memoryMiB int64, cores int) (Ending, error) {
-	group, err := newGroup("", "")
+	group, err := newGroup("", "", "")
 	if err != nil {
 		return Ending{}, err
 	}

@@ -36,7 +36,7 @@ func IsRepeatOf(request *reprisev1.SubmitRequest, job *reprisev1.JobSpec) bool {
 	if asked == nil || had == nil || request.Filename != programFiles[0] {
 		return false
 	}
-	if asked.Format = had.Format; had.Format < 3 {
+	if asked.Format, asked.Times = had.Format, had.Times; had.Format < 3 {
 		asked.Folders = nil
 		for i := range asked.Files {
 			asked.Files[i].Executable = false

@@ -2,11 +2,13 @@ package workspace
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"os"
@@ -42,8 +44,10 @@ type baseline struct {
 	Private string
 	// Earlier has the copies before that, with what their scripts wrote.
 	Earlier []string
-	// Publishing has the names that a start has begun to publish, and that are therefore the job's.
+	// Publishing has the names that a start has begun to publish.
 	Publishing map[string]bool
+	// Published has what it was to give each.
+	Published map[string]Look
 	// Missed is the error of a script that lacked a file, and Then has the names that the user's folder had at that time.
 	Missed string
 	Then   map[string]bool
@@ -63,23 +67,42 @@ func shortHash(text string) string {
 
 func (b *baseline) pack() string { return filepath.Join(b.store, "pack") }
 
+// hashCheck compares what is written to it with a hash in a step's record, or in Kept.
+type hashCheck struct{ hash.Hash }
+
+func newCheck() hashCheck { return hashCheck{sha256.New()} }
+
+func (c hashCheck) short() string { return fmt.Sprintf("%x", c.Sum(nil))[:hashLength] }
+
+func (c hashCheck) is(wanted string) bool { return c.short() == wanted }
+
+// loadBaseline checks the hash that follows a listing, unless an earlier release wrote that.
 func loadBaseline(store string) (*baseline, error) {
-	file, err := os.Open(filepath.Join(store, "listing"))
+	text, err := os.ReadFile(filepath.Join(store, "listing"))
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	b := newBaseline("", store)
-	return b, gob.NewDecoder(bufio.NewReader(file)).Decode(b)
+	b, rest := newBaseline("", store), bytes.NewReader(text)
+	err = gob.NewDecoder(rest).Decode(b)
+	if end := len(text) - rest.Len(); err == nil && rest.Len() > 0 && shortHash(string(text[:end])) != string(text[end:]) {
+		return nil, errors.New("the listing is damaged")
+	}
+	return b, err
 }
 
 func newBaseline(root, store string) *baseline {
-	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Unvouched: listing{}, Publishing: map[string]bool{}, store: store}
+	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Unvouched: listing{}, Publishing: map[string]bool{}, Published: map[string]Look{}, store: store}
 }
 
 // save returns once the listing, and so the baseline, will outlast a power cut.
 func (b *baseline) save() error {
-	return replace.Stream(filepath.Join(b.store, "listing"), func(draft *os.File) error { return gob.NewEncoder(draft).Encode(b) })
+	_ = os.MkdirAll(b.store, 0o700) // The script may have cleared the cache.
+	return replace.Stream(filepath.Join(b.store, "listing"), func(draft *os.File) error {
+		check := newCheck()
+		err := gob.NewEncoder(io.MultiWriter(draft, check)).Encode(b)
+		_, unwritten := draft.WriteString(check.short())
+		return cmp.Or(err, unwritten)
+	})
 }
 
 // syncPath does what it can, since not every file system can sync a folder.
@@ -115,12 +138,12 @@ func (b *baseline) add(files listing) error {
 			} else if err != nil {
 				return err
 			}
-			hash := sha256.New()
-			it.Size, err = io.CopyBuffer(io.MultiWriter(buffered, hash), io.LimitReader(source, it.Size), scratch)
+			check := newCheck()
+			it.Size, err = io.CopyBuffer(io.MultiWriter(buffered, check), io.LimitReader(source, it.Size), scratch)
 			if err = cmp.Or(err, source.Close()); err != nil {
 				return err
 			}
-			b.Kept[name], end = copied{end, fmt.Sprintf("%x", hash.Sum(nil))[:hashLength]}, end+it.Size
+			b.Kept[name], end = copied{end, check.short()}, end+it.Size
 		}
 		b.Files[name] = it
 	}
@@ -151,7 +174,7 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 	}
 	for _, name := range b.Files.names() {
 		it, to := b.Files[name], filepath.Join(folder, name)
-		kept, isKept := b.Kept[name]
+		_, isKept := b.Kept[name]
 		switch {
 		case it.Mode.IsDir():
 			err = os.Mkdir(to, 0o700)
@@ -162,13 +185,17 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 		case made[it] != "":
 			err = linkOrCopy(made[it], to, it.Look)
 		case isKept:
-			err, made[it] = writeCopy(to, io.NewSectionReader(pack, kept.Offset, it.Size), it.Look), to
+			if err = b.unpack(pack, name, to); errors.Is(err, errDamaged) {
+				lost, err = append(lost, name), nil
+				continue
+			}
+			made[it] = to
 			_ = os.Lchown(to, -1, int(it.Group)) // The user may not be in it.
-		case now[name].Look == it.Look && b.Unvouched[name].exists():
+		case now[name].hasSameData(it.Look) && (b.Unvouched[name].exists() || now[name].Mode != it.Mode):
 			err = copyFile(filepath.Join(b.Root, name), to, it.Look) // A change must not reach the user's.
 		case now[name].Look == it.Look:
 			err = linkOrCopy(filepath.Join(b.Root, name), to, it.Look)
-		case now[renamed[it.Inode]].Look == it.Look:
+		case now[renamed[it.Inode]].hasSameData(it.Look):
 			err = copyFile(filepath.Join(b.Root, renamed[it.Inode]), to, it.Look) // The user may have meant to keep it from the script.
 		default:
 			lost = append(lost, name)
@@ -180,12 +207,29 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 	return lost, nil
 }
 
-// setModes gives the folders of a copy their own, which may forbid writing.
-func (b *baseline) setModes(folder string) (err error) {
+var errDamaged = errors.New("the cache's copy is damaged")
+
+// unpack takes a kept file from the user's folder if the pack's is damaged.
+func (b *baseline) unpack(pack *os.File, name, to string) error {
+	it, check, users := b.Files[name], newCheck(), filepath.Join(b.Root, name)
+	err := writeCopy(to, io.TeeReader(io.NewSectionReader(pack, b.Kept[name].Offset, it.Size), check), it.Look)
+	if err == nil && check.is(b.Kept[name].Hash) || err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, unix.EIO) {
+		return err
+	}
+	if _ = os.Remove(to); !b.hasFirstBytes(b.Root, name, versionOf(users)) { // It may be gone.
+		return errDamaged
+	}
+	return copyFile(users, to, it.Look)
+}
+
+// dressFolders gives the folders and links of a copy their times and modes, which may forbid writing.
+func (b *baseline) dressFolders(folder string) (err error) {
 	for _, name := range slices.Backward(b.Files.names()) {
 		if it := b.Files[name]; it.Mode.IsDir() {
 			it.Mode |= 0o500
 			err = cmp.Or(err, it.giveTo(filepath.Join(folder, name)))
+		} else if it.Link != "" {
+			setTime(filepath.Join(folder, name), it.Modified)
 		}
 	}
 	return err
@@ -220,22 +264,15 @@ func copyFile(from, to string, it Look) error {
 	return writeCopy(to, source, it)
 }
 
+func (b *baseline) copy() *userFolder { return &userFolder{top: b.Private} }
+
 // prune leaves in the last private copy only what its script has written.
 func (b *baseline) prune() {
 	if b.Private == "" {
 		return
 	}
-	found, _ := list(b.Private, 0, func(string, version) bool { return false }) // It may be gone.
-	for _, name := range slices.Backward(found.names()) {
-		if it := found[name]; !it.isFile() && b.Files[name].exists() || it.Look == b.Files[name].Look || b.Shared[name] {
-			_ = os.Remove(filepath.Join(b.Private, name)) // A folder stays if it holds something.
-		}
-	}
-	b.removeEmpty()
-}
-
-func (b *baseline) removeEmpty() {
-	if _ = os.Remove(b.Private); filepath.Dir(filepath.Dir(b.Private)) == b.Root { // Each stays if it holds something.
-		_ = os.Remove(filepath.Dir(b.Private))
-	}
+	b.copy().discard(func(name string, it version) bool {
+		return it.hasSameData(b.Files[name].Look) || b.Shared[name] && it.Size == 0
+	})
+	(&userFolder{top: b.Root}).tidy(b.Private)
 }

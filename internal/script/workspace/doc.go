@@ -3,6 +3,7 @@
 // Before the first start in a folder, it keeps the folder's baseline in the user's cache. A later start runs in the folder only if
 // that is still as it was. Otherwise it runs in a private copy of the baseline, whose changes are published when the script ends.
 //
-// Publishing only creates, extends and renames the user's files, and a file is on the disk before it takes another's place. So it
-// may be cut off anywhere and begun again. python/src/reprise/_script/effects.py has the steps' half, and journal/script-folders.md the reasons.
+// merge.go decides what to publish, and only userfolder.go changes a user's folder. A file's bytes are on the disk under another name
+// before they lose their own, so publishing may be cut off anywhere and begun again.
+// python/src/reprise/_script/effects.py has the steps' half, and journal/script-folders.md the reasons.
 package workspace

@@ -47,16 +47,22 @@ func (v version) exists() bool { return v != version{} }
 
 func (v version) isFile() bool { return v.exists() && v.Mode.IsRegular() }
 
-func versionOf(path string) (v version) {
+// hasSameData goes by size and time.
+func (l Look) hasSameData(other Look) bool {
+	return l.Size == other.Size && l.Modified == other.Modified && l.Mode.Type() == other.Mode.Type()
+}
+
+func versionOf(path string) version {
 	var it unix.Stat_t
 	if unix.Lstat(path, &it) != nil {
-		return v
+		return version{}
 	}
-	switch permissions := fs.FileMode(it.Mode) & fs.ModePerm; it.Mode & unix.S_IFMT {
+	v := version{Look{Mode: fs.FileMode(it.Mode) & fs.ModePerm, Modified: it.Mtim.Nano()}, it.Ctim.Nano(), it.Ino, it.Gid}
+	switch it.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		return version{Look{Mode: permissions, Size: it.Size, Modified: it.Mtim.Nano()}, it.Ctim.Nano(), it.Ino, it.Gid}
+		v.Size = it.Size
 	case unix.S_IFDIR:
-		v.Mode, v.Group = fs.ModeDir|permissions, it.Gid
+		v.Mode |= fs.ModeDir
 		if it.Mode&unix.S_ISGID != 0 {
 			v.Mode |= fs.ModeSetgid
 		}
@@ -64,18 +70,31 @@ func versionOf(path string) (v version) {
 			v.Mode |= fs.ModeSticky
 		}
 	case unix.S_IFLNK:
-		v.Mode, v.Modified = fs.ModeSymlink, it.Mtim.Nano()
+		v.Mode = fs.ModeSymlink
 		v.Link, _ = os.Readlink(path) // It has just gone.
 	default:
-		v.Mode = fs.ModeIrregular
+		return version{Look: Look{Mode: fs.ModeIrregular}}
 	}
 	return v
 }
 
-// giveTo gives a folder the group and mode, which decide who may use the files that are made in it.
-func (v version) giveTo(folder string) error {
-	_ = os.Lchown(folder, -1, int(v.Group)) // The user may not be in it.
-	return os.Chmod(folder, v.Mode)
+// giveTo gives a path the group, the mode and the time. A folder's decide who may use the files that are made in it.
+func (v version) giveTo(path string) error {
+	now := versionOf(path)
+	if now.Group != v.Group {
+		_ = os.Lchown(path, -1, int(v.Group)) // The user may not be in it.
+	}
+	if setTime(path, v.Modified); v.Link != "" || now.Mode == v.Mode {
+		return nil
+	}
+	return os.Chmod(path, v.Mode)
+}
+
+// setTime follows no link, and does nothing for 0.
+func setTime(path string, modified int64) {
+	if at := unix.NsecToTimespec(modified); modified != 0 {
+		_ = unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW) // Only its owner may.
+	}
 }
 
 func exists(path string) bool { return versionOf(path).exists() }
@@ -90,8 +109,13 @@ type listing map[string]version
 // names has each folder before what lies in it.
 func (l listing) names() []string { return slices.Sorted(maps.Keys(l)) }
 
-// list describes a folder, without what it is to skip. Beyond a limit that is not 0, it gives up.
+// list is walk, without the folders of Python and of Reprise.
 func list(root string, limit int, skip func(name string, it version) bool) (listing, error) {
+	return walk(root, limit, func(name string, it version) bool { return skip(name, it) || unlisted.MatchString(filepath.Base(name)) })
+}
+
+// walk describes a folder, without what it is to skip. Beyond a limit that is not 0, it gives up.
+func walk(root string, limit int, skip func(name string, it version) bool) (listing, error) {
 	if root == "/" { // It has the kernel's files too, which are not to be read.
 		return nil, errTooMany
 	}
@@ -104,7 +128,7 @@ func list(root string, limit int, skip func(name string, it version) bool) (list
 		for _, entry := range entries {
 			name := filepath.Join(pending[0], entry.Name())
 			it := versionOf(filepath.Join(root, name))
-			if !it.exists() || skip(name, it) || unlisted.MatchString(entry.Name()) {
+			if !it.exists() || skip(name, it) {
 				continue
 			}
 			if found[name] = it; limit > 0 && len(found) > limit {

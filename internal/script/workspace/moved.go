@@ -39,9 +39,7 @@ func (w *Workspace) hasWork(r *root, written []Written) bool {
 
 // hasWorkOf knows also of code outside steps, from the names that this machine has noted for another folder.
 func (w *Workspace) hasWorkOf(r *root, b *baseline) bool {
-	names := map[string]bool{}
-	changedNames(w.store.signOf(b.Root), names)
-	for name := range names {
+	for name := range notedNames(w.store.signOf(b.Root), changesMark) {
 		here, there, it := filepath.Join(r.Root, name), filepath.Join(b.Root, name), r.now[name]
 		if !it.isFile() || it.Size == 0 || it.Look == b.Files[name].Look || it.Size == b.Files[name].Size && holds(here, 0, it.Size, b.Kept[name].Hash) {
 			continue

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -18,6 +17,8 @@ type First struct {
 	Prints []byte
 	// Site is where the job found them, or could not list them. It is empty if only runners have run the job.
 	Site
+	// IsRecordOnly says that it was submitted for a runner, and so found only its recorded files.
+	IsRecordOnly bool
 	// Read names some that its script has read, and that the record lacks.
 	Read []string
 }
@@ -78,6 +79,18 @@ func (w *Workspace) Prints() (prints []byte) {
 	return prints
 }
 
+// IsAllRecorded reports whether Prints and Digest tell of no file that the record lacks.
+func (w *Workspace) IsAllRecorded() bool {
+	for _, r := range w.roots {
+		for name, it := range r.Files {
+			if !it.Mode.IsDir() && !slices.ContainsFunc(w.namesOf(filepath.Join(r.Root, name)), w.start.IsRecorded) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // states has those of the first files, by the hashes of their names.
 type states map[uint32][]uint32
 
@@ -106,23 +119,30 @@ func (w *Workspace) compare(first states, b *baseline, name string) (wasThere, i
 
 // mayHaveMoved returns those of the site's folders that may be the job's first ones under another name.
 func (w *Workspace) mayHaveMoved() []string {
-	first, working := w.start.First, resolved(w.start.Working)
-	user, _ := os.UserHomeDir() // Without one, no folder has it.
-	if resolved(first.Folder) == resolved(first.Working) || isWithin(resolved(user), working) || isWithin(resolved(first.Working), working) {
+	switch first := w.start.First; {
+	case first.Folder == "":
+		return nil
+	case resolved(first.Folder) == resolved(first.Working):
 		return []string{resolved(w.start.Folder)}
 	}
 	return w.homes
 }
 
+// Incomparable is the error for a folder that is new to the job, and cannot be its first one, but that cannot be listed or kept.
+type Incomparable struct{ error }
+
 // keepToFirst leaves in a new baseline only what the job first found. The script then begins without the rest, as it would in its first folder.
 func (w *Workspace) keepToFirst(r *root, isKept bool) error {
 	first, moved := w.start.First.states(), w.mayHaveMoved()
-	if !isKept && w.start.First.Folder != "" && slices.Contains(moved, r.Root) {
-		return fmt.Errorf("%s cannot be compared with what the job first found, as it has over 100,000 files or the cache cannot take it; %s", r.Root, otherWays)
-	} else if !isKept || w.start.First.Folder == "" {
-		return nil
-	} else if len(first) == 0 {
-		w.distrust(r, moved)
+	mayBeFirst := slices.ContainsFunc(moved, func(home string) bool { return w.rootOf(home) == r })
+	if !isKept {
+		err := fmt.Errorf("%s cannot be compared with what the job first found, as it has over 100,000 files or the cache cannot take it; %s", r.Root, otherWays)
+		if !mayBeFirst {
+			return Incomparable{err}
+		}
+		return err
+	} else if len(first) == 0 && (!w.start.First.IsRecordOnly || w.start.First.Folder != "") {
+		w.distrust(r, w.homes)
 		return nil
 	}
 	lacking, strangers := maps.Clone(first), map[string]uint32{}
@@ -133,7 +153,7 @@ func (w *Workspace) keepToFirst(r *root, isKept bool) error {
 		}
 		wasThere, isSame := w.compare(first, r.baseline, name)
 		switch {
-		case isSame || !slices.ContainsFunc(moved, func(home string) bool { return path != home && isWithin(path, home) }):
+		case isSame:
 		case wasThere:
 			r.doubt(name, r.Files[name].Size)
 		default:
@@ -144,7 +164,7 @@ func (w *Workspace) keepToFirst(r *root, isKept bool) error {
 	}
 	if len(strangers)+len(r.Doubted) == 0 {
 		return nil
-	} else if renamed := lacking.among(strangers); renamed != nil {
+	} else if renamed := lacking.among(strangers); renamed != nil && mayBeFirst {
 		return fmt.Errorf("the job found %s under another name, and may have renamed it; put that back, or %s", filepath.Join(r.Root, someOf(renamed)), otherWays)
 	}
 	for _, name := range w.start.First.Read { // The job may have removed it since.
@@ -155,10 +175,22 @@ func (w *Workspace) keepToFirst(r *root, isKept bool) error {
 			}
 		}
 	}
-	w.keepFolders(r)
-	// What lies there now gives way to the job's files, like what a crash leaves in its first folder.
-	touch(w.store.signOf(r.Root), time.Now().UnixNano(), true)
+	if w.keepFolders(r); mayBeFirst { // What lies there now gives way to the job's files, like what a crash leaves in its first folder.
+		touch(w.store.signOf(r.Root), time.Now().UnixNano(), true)
+	}
 	return nil
+}
+
+// doubtLarge is for a folder with its first digest, which has only the sizes of the files that were not kept.
+func (w *Workspace) doubtLarge(r *root) {
+	first := w.start.First.states()
+	for name, it := range r.Files {
+		if it.isFile() && r.Kept[name].Hash == "" {
+			if wasThere, isSame := w.compare(first, r.baseline, name); wasThere && !isSame {
+				r.doubt(name, it.Size)
+			}
+		}
+	}
 }
 
 func (w *Workspace) hasAnywhere(name string) bool {

@@ -22,33 +22,45 @@ func (w *Workspace) setApart(r *root) error {
 	w.isMounted = w.start.CanMount()
 	// A neighbour has the same "..". The cache is for a folder that the user cannot write.
 	suffix := fmt.Sprint("-", rand.Uint32())
-	places := []string{filepath.Join(r.Root, ownName(w.store.job), "live"), filepath.Join(r.store, "live")}
+	places := []string{filepath.Join(r.Root, ownName(w.store.job), copiesName, "live"), filepath.Join(w.store.ownFolder(), copiesName, "live")}
 	if !w.isMounted {
-		places = slices.Insert(places, 0, r.Root+"."+ownName(w.store.job))
+		places = slices.Insert(places, 0, filepath.Join(filepath.Dir(r.Root), "."+filepath.Base(r.Root)+"."+ownName(w.store.job)))
 	}
 	var err error
 	for _, place := range places {
-		if err = cmp.Or(os.MkdirAll(filepath.Dir(place), 0o777), os.Mkdir(place+suffix, versionOf(r.Root).Mode.Perm()|0o700)); err == nil {
+		if err = (&userFolder{top: r.Root}).makeCopy(place + suffix); err == nil {
 			r.Private, r.isPrivate, r.restored = resolved(place+suffix), true, map[string]bool{}
 			break
 		}
 	}
-	if err = cmp.Or(err, r.save()); err != nil {
+	if err = cmp.Or(err, w.CheckTurn()); err != nil {
 		return err
 	}
-	if err := w.fill(r); err != nil {
-		_ = RemoveAll(r.Private) // The first failure says more.
+	if err = r.save(); err == nil {
+		err = w.fill(r)
+	}
+	if err != nil {
+		r.copy().discard(func(string, version) bool { return true }) // No script has run there.
 		return err
 	}
 	w.start.Note("%s has changed since the job began, so the script runs in a copy of how it was: %s. Its files come back when it ends.", r.Root, r.Private)
 	r.given, err = r.listAt(r.Private)
+	r.built, r.linked = maps.Clone(r.given), map[uint64][]string{}
+	for name, it := range r.built {
+		if it.isFile() && it.Inode == r.now[name].Inode && it.Look == r.now[name].Look && linksOf(filepath.Join(r.Private, name)) > 1 {
+			r.linked[it.Inode] = append(r.linked[it.Inode], name)
+		}
+	}
 	return err
 }
 
 func (w *Workspace) fill(r *root) error {
 	top := versionOf(r.Root)
-	top.Mode |= 0o700
-	_ = top.giveTo(r.Private) // It has the permissions already.
+	if top.Mode |= 0o700; filepath.Base(filepath.Dir(r.Private)) != copiesName { // Its files lack their access lists.
+		top.Mode &^= 0o077
+	}
+	_ = top.giveTo(r.Private) // Not every file system has modes.
+	r.mounts = map[string]bool{}
 	lost, err := r.build(r.Private, r.now, w.isMounted)
 	if err != nil {
 		return err
@@ -67,6 +79,7 @@ func (w *Workspace) fill(r *root) error {
 		default:
 			err = cmp.Or(err, os.WriteFile(to, nil, 0o600))
 		}
+		r.mounts[name] = exists(to)
 	}
 	if folder := resolved(w.start.Folder); err == nil && w.rootOf(folder) == r {
 		err = w.start.Complete(r.Private + folder[len(r.Root):])
@@ -74,7 +87,13 @@ func (w *Workspace) fill(r *root) error {
 	if err == nil {
 		err = w.standInFor(r, lost)
 	}
-	return cmp.Or(err, r.setModes(r.Private))
+	setTime(r.Private, top.Modified)
+	return cmp.Or(err, r.dressFolders(r.Private))
+}
+
+// IsPrivate reports whether the script runs in any copy.
+func (w *Workspace) IsPrivate() bool {
+	return slices.ContainsFunc(w.roots, func(r *root) bool { return r.isPrivate })
 }
 
 // Site returns where this process finds the script's files.
@@ -117,12 +136,8 @@ func (w *Workspace) IsScriptsAlone(path string) bool {
 	return unix.Lstat(path, &it) == nil && it.Nlink == 1 && slices.ContainsFunc(w.roots, func(r *root) bool { return r.isPrivate && isWithin(path, r.Private) })
 }
 
-// original is where a script with mounts finds the user's own folder.
-func (r *root) original() string { return filepath.Join(r.store, "original") }
-
 // Binds returns each path to mount for the script, and where.
 func (w *Workspace) Binds() (binds [][2]string) {
-	var originals [][2]string
 	for _, r := range w.roots {
 		if !r.isPrivate || !w.isMounted {
 			continue
@@ -133,11 +148,8 @@ func (w *Workspace) Binds() (binds [][2]string) {
 				binds = append(binds, [2]string{path, path})
 			}
 		}
-		if os.MkdirAll(r.original(), 0o700) == nil {
-			originals = append(originals, [2]string{r.Root, resolved(r.original())})
-		}
 	}
-	return append(binds, originals...)
+	return binds
 }
 
 // Setting is what names.py and effects.py know of the workspace.
@@ -145,10 +157,10 @@ func (w *Workspace) Setting() any {
 	var roots []any
 	for _, r := range w.roots {
 		path, original := r.Root, ""
-		if r.isPrivate && w.isMounted {
-			original = r.original()
-		} else if r.isPrivate {
-			path, original = r.Private, r.Root
+		if r.isPrivate {
+			if original = r.Root; !w.isMounted {
+				path = r.Private
+			}
 		}
 		lost := [][]byte{}
 		for _, it := range r.standIns {
@@ -156,7 +168,7 @@ func (w *Workspace) Setting() any {
 		}
 		roots = append(roots, map[string]any{
 			"path": []byte(path), "original": []byte(original), "names": []byte(w.store.signOf(r.Root) + namesSuffix),
-			"id": shortHash(r.Root), "blind": r.isBlind, "lost": lost,
+			"id": shortHash(r.Root), "blind": r.isBlind, "lost": lost, "linked": len(r.linked) > 0,
 		})
 	}
 	return map[string]any{"roots": roots, "contents": []byte(w.store.path("contents")), "in_place": w.start.InPlace, "mounted": w.isMounted}
@@ -233,63 +245,4 @@ func (w *Workspace) Restored(path string, ranProgram bool) {
 // IsAsIs reports whether a folder had to be taken as an earlier start may have left it.
 func (w *Workspace) IsAsIs() bool {
 	return slices.ContainsFunc(w.roots, func(r *root) bool { return r.isAsIs || len(r.Unvouched) > 0 })
-}
-
-// Misses notes that the script has failed for want of a file. The next start gets those that the error names, and those that the
-// user adds until then. It returns one that the user's folder has already, if the script could not see it.
-func (w *Workspace) Misses(failure string) (hidden string, err error) {
-	for _, r := range w.roots {
-		now, unlisted := r.listAt(r.Root)
-		if !r.isKept || w.start.InPlace || unlisted != nil {
-			continue
-		}
-		r.Missed, r.Then = failure, map[string]bool{}
-		for name := range now {
-			r.Then[name] = true
-		}
-		for name, it := range r.supplied(now) {
-			if r.isPrivate && !it.Mode.IsDir() {
-				hidden = filepath.Join(r.Root, name)
-			}
-		}
-		err = cmp.Or(err, r.save())
-	}
-	return hidden, err
-}
-
-// supplied returns the files that a script which has missed one may have, with their folders.
-func (r *root) supplied(now listing) listing {
-	added := listing{}
-	for name, it := range now {
-		if !r.Then[name] || !it.Mode.IsDir() && mentions(r.Missed, filepath.Base(name)) {
-			for ; name != "." && !r.Files[name].exists(); name = filepath.Dir(name) {
-				added[name] = now[name]
-			}
-		}
-	}
-	return added
-}
-
-func mentions(failure, name string) bool {
-	const edges = ` /'"`
-	for _, before := range edges {
-		for _, after := range edges {
-			if strings.Contains(failure+" ", string(before)+name+string(after)) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// admit adds to the baseline what the user has supplied.
-func (r *root) admit() error {
-	if r.Missed == "" {
-		return nil
-	}
-	if err := r.add(r.supplied(r.now)); err != nil {
-		return err
-	}
-	r.Missed, r.Then = "", nil
-	return r.save()
 }

@@ -8,10 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -36,165 +34,182 @@ func someOf(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// sidecar matches what SQLite keeps beside a database. A stale one would be played into the database that replaces its own.
-var sidecar = regexp.MustCompile(`-(journal|wal|shm)$`)
-
-func mainOf(name string) string { return sidecar.ReplaceAllString(name, "") }
-
 // Publish gives the user's folders what the script has changed. After an *Unpublished, it has done all that it can.
-func (w *Workspace) Publish(ctx context.Context) (err error) {
+func (w *Workspace) Publish(ctx context.Context) error {
 	w.leave()
-	if err := w.Check(); err != nil {
+	release, err := w.lockPublishing()
+	defer release()
+	if err = cmp.Or(err, w.CheckTurn(), w.Check()); err != nil {
 		return err
 	}
 	for _, r := range w.roots {
 		if !r.isPrivate {
 			continue
-		}
-		own := filepath.Join(r.Root, ownName(w.store.job))
-		suffix := r.Private[strings.LastIndexByte(r.Private, '-'):]
-		p := &publishing{root: r, claims: w.store.claimsIn(r.Root), replaced: own + "/replaced" + suffix, unpublished: own + "/unpublished" + suffix}
-		failure := p.plan(w.isMounted)
-		if failure == nil {
-			failure = p.carryOut(ctx)
-		}
-		if len(p.setAside) > 0 {
-			w.start.Note("What the folder had as %s is now in %s.", someOf(p.setAside), p.replaced)
-		}
-		if failure != nil {
+		} else if failure := w.publish(ctx, r); errors.As(failure, new(*Unpublished)) {
+			err = errors.Join(err, failure)
+		} else if failure != nil {
 			return fmt.Errorf("its files cannot be brought back to %s: %w", r.Root, failure)
-		} else if len(p.withheld) > 0 {
-			err = errors.Join(err, &Unpublished{p.withheld, p.unpublished})
 		}
-		if len(p.strays) > 0 {
-			w.start.Note("What had come during a step as %s, and is gone or shorter now, is in %s.", someOf(p.strays), p.unpublished)
-		}
-		for _, earlier := range r.Earlier {
-			if r.dropPublished(earlier); exists(earlier) {
-				w.start.Note("What an interrupted resume wrote, and the folder lacks, stays in %s.", earlier)
-			}
-		}
-		_ = RemoveAll(r.Private) // All that counts has another name.
-		r.removeEmpty()
-		_ = os.Remove(own) // It stays if anything was set aside.
 	}
 	return err
 }
 
-// dropPublished removes from an earlier copy each file with which the user's now begins.
-func (r *root) dropPublished(earlier string) {
-	found, _ := r.listAt(earlier) // It may be gone.
-	for name, it := range found {
-		if it.Mode.IsDir() {
-			_ = os.Chmod(filepath.Join(earlier, name), it.Mode|0o200) // Otherwise its files stay.
-		}
+func (w *Workspace) publish(ctx context.Context, r *root) error {
+	m, err := w.compareAll(r)
+	if err != nil {
+		return err
 	}
-	for _, name := range slices.Backward(found.names()) {
-		if path := filepath.Join(earlier, name); !found[name].isFile() || begins(filepath.Join(r.Root, name), path) {
-			_ = os.Remove(path) // A folder stays if it holds something.
-		}
+	own, suffix := filepath.Join(r.Root, ownName(w.store.job)), r.Private[strings.LastIndexByte(r.Private, '-'):]
+	if !exists(own) && unix.Access(r.Root, unix.W_OK) != nil {
+		own = w.store.ownFolder()
 	}
-	_ = os.Remove(earlier) // Likewise.
+	p := &publishing{merge: m, users: &userFolder{top: r.Root, replaced: own + "/replaced" + suffix}}
+	p.unpublished = &userFolder{top: own + "/unpublished" + suffix, replaced: p.users.replaced}
+	steps := p.steps()
+	if err = r.save(); err == nil {
+		err = p.carryOut(steps, func() error { return cmp.Or(context.Cause(ctx), w.CheckTurn()) })
+	}
+	if len(p.users.setAside) > 0 {
+		w.start.Note("What the folder had as %s is now in %s.", someOf(p.users.setAside), p.users.replaced)
+	}
+	if err != nil {
+		return err
+	}
+	if len(m.strays) > 0 {
+		w.start.Note("What had come during a step as %s, and is gone or different now, is in %s.", someOf(m.strays), p.unpublished.top)
+	}
+	if len(m.spared) > 0 {
+		w.start.Note("The script removed %s, but somebody else may have changed that, so it stays.", someOf(m.spared))
+	}
+	for _, earlier := range r.Earlier {
+		if !(&userFolder{top: earlier}).discard(func(name string, _ version) bool { return begins(m.inTheirs(name), filepath.Join(earlier, name)) }) {
+			w.start.Note("What an interrupted resume wrote, and the folder lacks, stays in %s.", earlier)
+		}
+		p.users.tidy(earlier)
+	}
+	if !r.copy().discard(p.isSpare) {
+		w.start.Note("What the script wrote, and the folder could not take, stays in %s.", r.Private)
+	}
+	if p.users.tidy(r.Private); len(m.withheld) > 0 {
+		return &Unpublished{slices.Sorted(slices.Values(m.withheld)), p.unpublished.top}
+	}
+	return nil
 }
 
-// publishing compares a private copy, which is ours, with the user's folder.
+// publishing carries out a merge.
 type publishing struct {
-	*root
-	claims
-	final, theirs listing
-	// due has the names to give the script's version, or to clear. withheld has those whose user's version stays.
-	due, withheld []string
-	// strays were restored, but are more likely another's files that have gone since.
-	strays []string
-	// replaced and unpublished are the folders for the versions that lose their names. setAside names what is in the first.
-	replaced, unpublished string
-	setAside              []string
+	*merge
+	// unpublished gets the script's versions that cannot take their names.
+	users, unpublished *userFolder
+	// folders has the user's whose entries change, and saved the names whose script's version has been given another.
+	folders, saved map[string]bool
+	// last has the steps that follow once read-only folders are closed again.
+	last []func() error
 }
 
-func (p *publishing) plan(isMounted bool) (err error) {
-	var unlisted error
-	p.final, err = p.listAt(p.Private)
-	if p.theirs, unlisted = p.listAt(p.Root); cmp.Or(err, unlisted) != nil {
-		return cmp.Or(err, unlisted)
-	}
-	for name, then := range p.now {
-		if !isMounted && then.isFile() && !p.others[name] && then.Look != p.Files[name].Look && then.Look != p.theirs[name].Look {
-			return fmt.Errorf("%s has changed there both before and during this resume, so a program of the job's may have changed it twice", name)
-		}
-	}
-	for _, name := range p.final.names() {
-		_, isRestored := p.restored[name]
-		if isRestored && p.final[name].isFile() && !p.isTouched(name) && (!p.theirs[name].exists() || p.isCutShort(name)) && !p.differs(name) {
-			p.strays = append(p.strays, name)
-		}
-	}
-	names := slices.Concat(p.final.names(), p.theirs.names())
-	slices.Sort(names)
-	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !p.differs(name) })
-	contested := map[string]bool{}
-	for _, name := range names {
-		if p.isContested(name) && !p.begins(name) {
-			contested[mainOf(name)] = true
-		}
-	}
-	for _, name := range names {
-		isContested := contested[mainOf(name)]
-		for folder := filepath.Dir(name); folder != "."; folder = filepath.Dir(folder) {
-			isContested = isContested || contested[folder] && !p.theirs[folder].Mode.IsDir()
-		}
-		if !isContested {
-			p.due, p.Publishing[name] = append(p.due, name), true
-		} else if p.final[name].exists() && p.final[name].Look != p.Files[name].Look && !p.final[name].Mode.IsDir() {
-			p.withheld = append(p.withheld, name)
-		}
-	}
-	return p.save()
+// isSpare reports whether a file of the copy has nothing that would be lost with it.
+func (p *publishing) isSpare(name string, it version) bool {
+	ours := p.final[name]
+	isAsListed := it.Inode == ours.Inode && it.hasSameData(ours.Look)
+	return isAsListed && (p.saved[name] || !p.changed[name]) || p.mounts[name] && it.Size == 0 ||
+		p.hasFirstBytes(p.Private, name, it) || begins(p.inTheirs(name), p.inCopy(name))
 }
 
-// isTouched reports whether the script has changed a name in this start, or has made and removed it in any.
-func (p *publishing) isTouched(name string) bool {
-	if it := p.final[name]; it.exists() || p.given[name].exists() {
-		return it != p.given[name]
+// steps clear names before they give any, so that no database meets another's sidecar. It notes in the baseline what they will do.
+func (p *publishing) steps() (steps []func() error) {
+	p.folders, p.saved = map[string]bool{}, map[string]bool{}
+	for _, name := range slices.Concat(p.withheld, p.strays) {
+		p.saved[name] = true
+		steps = append(steps, func() error {
+			defer syncPath(filepath.Dir(filepath.Join(p.unpublished.top, name)))
+			it := p.final[name].Look
+			it.Link = p.linkOf(name)
+			return p.unpublished.place(name, p.inCopy(name), it)
+		})
 	}
-	for ; name != "." && !p.final[name].exists(); name = filepath.Dir(name) {
-		if p.ours[name] || p.Publishing[name] || p.given[name].exists() {
-			return true
+	for _, name := range slices.Backward(p.due) {
+		if p.Publishing[name], p.folders[filepath.Dir(name)] = true, true; !p.final[name].exists() {
+			steps = append(steps, func() error { return p.users.clear(name) })
 		}
 	}
-	return false
-}
-
-// differs reports whether the user's folder lacks what the script has done to a name.
-func (p *publishing) differs(name string) bool {
-	ours, theirs := p.final[name], p.theirs[name]
-	switch {
-	case ours.Mode == fs.ModeIrregular || theirs.Mode == fs.ModeIrregular:
-		return false
-	case !theirs.exists():
-		return p.isTouched(name) || p.restored[name]
-	case p.restored[name] && p.isCutShort(name) && !p.mayBeOthers(name, theirs):
-		return true
-	case !p.isTouched(name) && (name == mainOf(name) || ours.exists() || !p.isTouched(mainOf(name))):
-		return false
-	case ours.isFile() && theirs.isFile():
-		return ours.Mode != theirs.Mode || ours.Size != theirs.Size || !p.begins(name)
+	for _, name := range p.names {
+		ours, theirs, it := p.final[name], p.theirs[name], p.outfit(name)
+		_, isDue := slices.BinarySearch(p.due, name)
+		switch {
+		case !ours.exists() || p.saved[name] || !isDue && (!theirs.exists() || theirs.Mode.Type() != ours.Mode.Type()):
+			continue
+		case isDue:
+			p.saved[name], p.Published[name] = true, it.Look
+			steps = append(steps, func() error { return p.give(name, it) })
+		case ours.Mode.IsDir() && ours.Modified != p.given[name].Modified && theirs.Modified <= p.until:
+		case ours.isFile() && p.changed[name] && !p.mayBeOthers(name) && p.isSame(name): // The order of the times is then the script's.
+			p.saved[name], p.Published[name] = true, it.Look
+		case it.Mode == theirs.Mode && it.Group == theirs.Group:
+			continue
+		default:
+			it.Modified = 0
+		}
+		if dress := func() error { return p.users.dress(name, it) }; it.Mode.IsDir() {
+			p.last = append(p.last, dress)
+		} else {
+			steps = append(steps, dress)
+		}
 	}
-	return ours.Mode != theirs.Mode || ours.Link != theirs.Link
+	slices.Reverse(p.last)
+	return steps
 }
 
-// isCutShort reports whether the user's file is only the beginning of the script's, as it may be after a power cut.
-func (p *publishing) isCutShort(name string) bool {
-	return p.theirs[name].Size < p.final[name].Size && p.begins(name)
+func (p *publishing) carryOut(steps []func() error, mayGoOn func() error) error {
+	take := func(steps []func() error) (err error) {
+		for i := 0; i < len(steps) && err == nil; i++ {
+			if err = mayGoOn(); err == nil {
+				err = steps[i]()
+			}
+		}
+		return err
+	}
+	var shuts []func()
+	for folder := range p.folders {
+		shuts = append(shuts, p.users.open(folder))
+	}
+	err := take(steps)
+	for folder := range p.folders {
+		syncPath(p.inTheirs(folder))
+	}
+	for _, shut := range shuts {
+		shut()
+	}
+	if err != nil {
+		return err
+	}
+	return take(p.last)
 }
 
-func (p *publishing) isContested(name string) bool {
-	theirs := p.theirs[name]
-	return theirs.exists() && !theirs.Mode.IsDir() && theirs.Look != p.Files[name].Look && !p.Publishing[name] && p.mayBeOthers(name, theirs)
+// give writes into the user's file where the script would have, if that makes a difference. Otherwise the script's takes its name.
+func (p *publishing) give(name string, it version) error {
+	if to := p.inTheirs(name); it.isFile() && p.theirs[name].isFile() && exists(to) {
+		built := p.built[name]
+		isSameFile := it.Inode == built.Inode && bornAt(p.inCopy(name)) <= built.Changed
+		if isSameFile && hasMoreThanBytes(to) || (isSameFile || linksOf(to) == 1 || linksOf(p.inCopy(name)) > 1) && p.begins(name) {
+			if err := p.users.writeInto(name, p.inCopy(name)); !errors.Is(err, os.ErrPermission) {
+				return err
+			}
+		}
+	}
+	return p.users.place(name, p.inCopy(name), it.Look)
 }
 
-// begins reports whether the script's file begins with all that the user's has.
-func (p *publishing) begins(name string) bool {
-	return begins(filepath.Join(p.Private, name), filepath.Join(p.Root, name))
+// hasMoreThanBytes reports whether a file has other names, another owner, or attributes such as an access list.
+func hasMoreThanBytes(path string) bool {
+	var it unix.Stat_t
+	attributes, _ := unix.Llistxattr(path, nil) // Not every file system has any.
+	return unix.Lstat(path, &it) == nil && (it.Nlink > 1 || int(it.Uid) != os.Getuid() || attributes > 0)
+}
+
+func linksOf(path string) uint64 {
+	var it unix.Stat_t
+	_ = unix.Lstat(path, &it) // A missing one has none.
+	return uint64(it.Nlink)   //nolint:unconvert // Its type differs among systems.
 }
 
 func begins(whole, part string) bool {
@@ -210,7 +225,7 @@ func begins(whole, part string) bool {
 }
 
 func hashOf(path string, start, size int64) ([]byte, error) {
-	file, err := os.Open(path)
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -218,155 +233,4 @@ func hashOf(path string, start, size int64) ([]byte, error) {
 	hash := sha256.New()
 	_, err = io.CopyN(hash, io.NewSectionReader(file, start, size), size)
 	return hash.Sum(nil), err
-}
-
-// carryOut clears names before it gives any, so that no database meets another's sidecar.
-func (p *publishing) carryOut(ctx context.Context) error {
-	var (
-		steps   []func() error
-		changed = map[string]bool{}
-		// closed has the folders that are read-only but for now, as the script must have opened them too.
-		closed = map[string]fs.FileMode{}
-	)
-	for _, name := range slices.Concat(p.withheld, p.strays) {
-		steps = append(steps, func() error {
-			return cmp.Or(os.MkdirAll(p.unpublished, 0o700), p.place(name, filepath.Join(p.unpublished, name)))
-		})
-		changed[filepath.Dir(filepath.Join(p.unpublished, name))] = true
-	}
-	for _, name := range slices.Backward(p.due) {
-		if !p.final[name].exists() {
-			steps = append(steps, func() error { return p.clear(name) })
-		}
-	}
-	for _, name := range p.due {
-		if changed[filepath.Dir(filepath.Join(p.Root, name))] = true; p.final[name].exists() {
-			steps = append(steps, func() error { return p.give(name) })
-		}
-	}
-	for _, name := range slices.Backward(p.due) {
-		if it := p.final[name]; it.Mode.IsDir() {
-			steps = append(steps, func() error {
-				path := filepath.Join(p.Root, name)
-				delete(closed, path)
-				return it.giveTo(path)
-			})
-		}
-	}
-	for folder := range changed {
-		if it := versionOf(folder); it.Mode.IsDir() && it.Mode&0o200 == 0 && os.Chmod(folder, it.Mode|0o200) == nil {
-			closed[folder] = it.Mode
-		}
-	}
-	defer func() {
-		for folder, mode := range closed {
-			_ = os.Chmod(folder, mode) // It may be gone.
-		}
-	}()
-	for _, step := range steps {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if err := step(); err != nil {
-			return err
-		}
-	}
-	for folder := range changed {
-		syncPath(folder)
-	}
-	return nil
-}
-
-func (p *publishing) clear(name string) error {
-	if p.theirs[name].Mode.IsDir() {
-		_ = unix.Rmdir(filepath.Join(p.Root, name)) // It stays if it holds another's file.
-		return nil
-	}
-	return p.moveAside(name)
-}
-
-func (p *publishing) moveAside(name string) error {
-	from, to := filepath.Join(p.Root, name), filepath.Join(p.replaced, name)
-	for exists(to) {
-		to += "~"
-	}
-	if !exists(from) {
-		return nil
-	}
-	err := os.MkdirAll(filepath.Dir(to), 0o700) // Its own folder may have hidden it.
-	if err == nil {
-		err = os.Rename(from, to)
-	}
-	if errors.Is(err, unix.EXDEV) { // It lies on another file system, so only a link to it can go there.
-		beside := from + "." + filepath.Base(p.replaced)
-		if err = os.Rename(from, beside); err == nil {
-			err = os.Symlink(beside, to)
-		}
-	}
-	if err == nil {
-		p.setAside = append(p.setAside, name)
-	}
-	return err
-}
-
-func (p *publishing) give(name string) error {
-	to := filepath.Join(p.Root, name)
-	switch theirs := versionOf(to); {
-	case theirs.Mode.IsDir() && p.final[name].Mode.IsDir():
-		return nil
-	case p.begins(name) && p.extend(name, theirs) == nil:
-		return nil
-	}
-	return p.place(name, to)
-}
-
-// extend keeps the file that others may have open.
-func (p *publishing) extend(name string, theirs version) error {
-	source, err := os.Open(filepath.Join(p.Private, name))
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	target, err := os.OpenFile(filepath.Join(p.Root, name), os.O_WRONLY|os.O_APPEND|unix.O_NOFOLLOW, 0)
-	if err != nil {
-		return err
-	}
-	ours := p.final[name]
-	if _, err = io.Copy(target, io.NewSectionReader(source, theirs.Size, ours.Size-theirs.Size)); err == nil && ours.Mode != theirs.Mode {
-		err = target.Chmod(ours.Mode)
-	}
-	return cmp.Or(err, target.Sync(), target.Close())
-}
-
-// place gives the script's version a name, once it lies whole and synced beside that, and what had the name is aside.
-func (p *publishing) place(name, to string) (err error) {
-	from, it := filepath.Join(p.Private, name), p.final[name]
-	if err := os.MkdirAll(filepath.Dir(to), 0o777); err != nil {
-		return err
-	}
-	draft := filepath.Join(filepath.Dir(to), "."+filepath.Base(filepath.Dir(p.replaced))+"-0")
-	_ = os.Remove(draft) // A start that was killed may have left it.
-	defer os.Remove(draft)
-	switch {
-	case it.Mode.IsDir():
-		err = os.Mkdir(draft, 0o700)
-	case it.isFile():
-		if err = linkOrCopy(from, draft, it.Look); err == nil {
-			syncPath(draft)
-		}
-	case isWithin(it.Link, p.Private):
-		err = os.Symlink(p.Root+it.Link[len(p.Private):], draft)
-	default:
-		err = os.Symlink(it.Link, draft)
-	}
-	if err == nil && exists(to) {
-		err = p.moveAside(name)
-	}
-	if err != nil {
-		return err
-	} else if it.isFile() { // Unlike a rename, a link never takes the place of a file that another program has just made.
-		if err = os.Link(draft, to); err == nil || errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return os.Rename(draft, to)
 }

@@ -65,7 +65,7 @@ type job struct {
 	*testing.T
 	folder string
 	store  Store
-	hasRun bool
+	starts int
 }
 
 func newJob(t *testing.T, first files) *job {
@@ -77,18 +77,24 @@ func newJob(t *testing.T, first files) *job {
 }
 
 func (j *job) open() (*Workspace, error) {
-	defer func() { j.hasRun = true }()
+	j.starts++
 	return Open(j.store, Start{
-		Site: Site{j.folder, j.folder}, Note: j.Logf, CanMount: func() bool { return true }, Complete: func(string) error { return nil },
-		Past: func(func(string) bool) Past { return Past{HasRun: j.hasRun} },
+		Site: Site{j.folder, j.folder}, Turn: j.starts, Note: j.Logf, CanMount: func() bool { return true }, Complete: func(string) error { return nil },
+		Past: func(func(string) bool) Past { return Past{HasRun: j.starts > 1} },
 	})
 }
 
-// start runs a script, and names what that changes as its Python would.
 func (j *job) start(script files) *Workspace {
 	j.Helper()
 	w, err := j.open()
 	check(j.T, err)
+	j.write(w, script)
+	return w
+}
+
+// write runs a script, and names what that changes as its Python would.
+func (j *job) write(w *Workspace, script files) {
+	j.Helper()
 	check(j.T, script.writeIn(w.Site().Working))
 	log, err := os.OpenFile(j.store.signOf(j.folder)+namesSuffix, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	check(j.T, err)
@@ -97,7 +103,6 @@ func (j *job) start(script files) *Workspace {
 		_, err = fmt.Fprintf(log, "+%s\x00", name)
 		check(j.T, err)
 	}
-	return w
 }
 
 func (j *job) finish(ctx context.Context, script files) error {
@@ -171,11 +176,11 @@ func TestPublishing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			j := newJob(t, c.first)
-			j.start(c.crashed).Close()
+			w := j.start(c.crashed)
 			if c.later != nil && len(c.later) == 0 { // SQLite makes it, so the script's Python never names it.
 				check(t, files{"db-wal": "stale"}.writeIn(j.folder))
-				check(t, os.Chtimes(j.folder+"/db-wal", time.Time{}, time.Unix(1, 0)))
 			}
+			w.Close()
 			j.editLater(c.later)
 			before := filesIn(j.folder, false)
 			err := j.finish(t.Context(), c.resumed)

@@ -2,15 +2,12 @@ package workspace
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Signs decide only which of two versions of a file keeps the name. Both are kept, whatever they say.
@@ -19,7 +16,8 @@ const (
 	beat = time.Second
 	// namesSuffix ends the file to which names.py adds each path that the script changes.
 	namesSuffix = ".names"
-	changesMark = '+'
+	// These begin a name there, as in names.py.
+	changesMark, mentionsMark, movesMark, modeMark = '+', '?', '-', '%'
 )
 
 // signOf returns a file that has the time at which the job began in a folder, and that is touched while it runs there.
@@ -48,80 +46,115 @@ func touch(sign string, from int64, hasLeft bool) {
 	}
 }
 
-func changedNames(sign string, into map[string]bool) {
+func notedNames(sign string, mark byte) map[string]bool {
+	names := map[string]bool{}
 	text, _ := os.ReadFile(sign + namesSuffix) // The script may have named none.
 	for name := range bytes.SplitSeq(text, []byte{0}) {
-		if len(name) > 1 && name[0] == changesMark {
-			into[string(name[1:])] = true
+		if len(name) > 1 && name[0] == mark {
+			names[string(name[1:])] = true
 		}
 	}
+	return names
 }
 
 // claims say whose the files in a user's folder may be.
 type claims struct {
-	// until is when the job last ran there. hadCompany says that another of the user's jobs did meanwhile.
-	until      int64
-	hadCompany bool
-	// ours has the names that the job's Python has changed, and others those of its company.
-	ours, others map[string]bool
+	// The job ran there between began and until.
+	began, until int64
+	// Its Python has changed the names in ours, given those in mentioned to programs, moved or removed those in moved, and set the modes.
+	ours, mentioned, moved, modes map[string]bool
+	// Others of the user's jobs ran in the folders of company meanwhile, and changed the names in others. Those of successors ran later.
+	company, successors []string
+	others              map[string]bool
 }
 
-func (s Store) claimsIn(root string) claims {
+// claimsIn also counts the jobs of the folders around a root, and of the listed ones in it.
+func (s Store) claimsIn(root string, inside listing) claims {
 	own := s.signOf(root)
-	began, until := span(own)
-	c := claims{until: until, ours: map[string]bool{}, others: map[string]bool{}}
-	changedNames(own, c.ours)
-	entries, _ := os.ReadDir(filepath.Dir(own)) // It may have none.
-	for _, entry := range entries {
-		if sign := filepath.Join(filepath.Dir(own), entry.Name()); sign != own && !strings.HasSuffix(sign, namesSuffix) {
-			if from, to := span(sign); from < until && to > began {
-				c.hadCompany = true
-				changedNames(sign, c.others)
+	c := claims{
+		ours: notedNames(own, changesMark), mentioned: notedNames(own, mentionsMark), moved: notedNames(own, movesMark),
+		modes: notedNames(own, modeMark), others: map[string]bool{},
+	}
+	c.began, c.until = span(own)
+	folders := []string{root}
+	for folder := root; folder != filepath.Dir(folder); {
+		folder = filepath.Dir(folder)
+		folders = append(folders, folder)
+	}
+	for name, it := range inside {
+		if it.Mode.IsDir() && name != "." {
+			folders = append(folders, filepath.Join(root, name))
+		}
+	}
+	for _, folder := range folders {
+		signs := filepath.Dir(s.signOf(folder))
+		entries, _ := os.ReadDir(signs) // It may have none.
+		for _, entry := range entries {
+			if entry.Name() != s.key && !strings.HasSuffix(entry.Name(), namesSuffix) {
+				c.add(filepath.Join(signs, entry.Name()), folder, root)
 			}
 		}
 	}
 	return c
 }
 
-// mayBeOthers reports whether somebody else may have changed a file since the job began.
-func (c claims) mayBeOthers(name string, it version) bool {
-	return it.Modified > c.until || c.others[name] || c.hadCompany && !c.ours[name]
+// add takes the sign of another job in a folder.
+func (c *claims) add(sign, folder, root string) {
+	part := ""
+	if isWithin(folder, root) {
+		part = nameIn(root, folder)
+	}
+	if from, to := span(sign); from >= c.until {
+		c.successors = append(c.successors, part)
+	} else if to > c.began {
+		if isWithin(folder, root) { // A job in the user's home is no company for all of her others.
+			c.company = append(c.company, part)
+		}
+		for name := range notedNames(sign, changesMark) {
+			if path := filepath.Join(folder, name); isWithin(path, root) {
+				c.others[nameIn(root, path)] = true
+			}
+		}
+	}
 }
 
-// forgetSigns drops those of a folder that no unfinished job overlaps.
+func (c claims) hadCompany(name string) bool { return isInAny(name, c.company) }
+
+func (c claims) hadSuccessor(name string) bool { return isInAny(name, c.successors) }
+
+func isInAny(name string, folders []string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return folder == "" || isWithin(name, folder) })
+}
+
+// forgetSigns drops those of ended jobs in a folder that no unfinished job overlaps. That may run in a folder around it, or in it.
 func (s Store) forgetSigns(folder string) {
 	folder = filepath.Join(s.cache, "folders", folder)
 	entries, _ := os.ReadDir(folder) // It may have none.
-	needed, ended := time.Now().Add(time.Hour).UnixNano(), []string(nil)
+	if len(entries) == 0 {
+		_ = os.Remove(folder) // It may be missing.
+		return
+	}
+	needed := s.oldestSign()
 	for _, entry := range entries {
 		key := strings.TrimSuffix(entry.Name(), namesSuffix)
-		if from, _ := span(filepath.Join(folder, key)); exists(filepath.Join(s.cache, "jobs", key)) {
-			needed = min(needed, from)
-		} else {
-			ended = append(ended, filepath.Join(folder, key))
-		}
-	}
-	for _, sign := range ended {
-		if _, until := span(sign); until < needed {
-			_, _ = os.Remove(sign+namesSuffix), os.Remove(sign) // Either may be missing.
+		if _, until := span(filepath.Join(folder, key)); until < needed && !exists(filepath.Join(s.cache, "jobs", key)) {
+			_, _ = os.Remove(filepath.Join(folder, key+namesSuffix)), os.Remove(filepath.Join(folder, key)) // Either may be missing.
 		}
 	}
 	_ = os.Remove(folder) // It stays if it holds something.
 }
 
-// lock says that a command is running the job, until the file is closed. It is nil if the cache takes none.
-func (s Store) lock() *os.File {
-	file, err := os.OpenFile(s.path("running"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err == nil {
-		_ = unix.Flock(int(file.Fd()), unix.LOCK_SH) // Not every file system has locks.
+// oldestSign returns when the first of the unfinished jobs began.
+func (s Store) oldestSign() int64 {
+	oldest := time.Now().Add(time.Hour).UnixNano()
+	jobs, _ := os.ReadDir(filepath.Join(s.cache, "jobs")) // It may have none.
+	for _, job := range jobs {
+		folders, _ := os.ReadDir(filepath.Join(s.cache, "jobs", job.Name())) // It may have just gone.
+		for _, folder := range folders {
+			if from, _ := span(filepath.Join(s.cache, "folders", folder.Name(), job.Name())); from > 0 {
+				oldest = min(oldest, from)
+			}
+		}
 	}
-	return file
-}
-
-func (s Store) isRunning() bool {
-	file, err := os.OpenFile(s.path("running"), os.O_RDWR, 0)
-	if err == nil {
-		err = cmp.Or(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), file.Close())
-	}
-	return errors.Is(err, unix.EWOULDBLOCK)
+	return oldest
 }

@@ -27,14 +27,15 @@ type standIn struct {
 func (r *root) errLost(name string) error {
 	if _, isDoubted := r.Doubted[name]; isDoubted {
 		return fmt.Errorf("%s is missing or not as the job first found it, and this machine has no copy; put that back (a large file with its first time), or remove it if the script only overwrites it", name)
+	} else if r.Kept[name].Hash != "" {
+		return fmt.Errorf("%s has changed since the job began, and %w", name, errDamaged)
 	}
 	return fmt.Errorf("%s has changed since the job began, and was too large to keep", name)
 }
 
 // standInFor gives the copy a stand-in for each lost file that it lacks. Without a mount, a program could reach the user's file unseen.
 func (w *Workspace) standInFor(r *root, lost []string) error {
-	written := map[string]bool{}
-	changedNames(w.store.signOf(r.Root), written)
+	written := notedNames(w.store.signOf(r.Root), changesMark)
 	for _, name := range lost {
 		if exists(filepath.Join(r.Private, name)) {
 			continue
@@ -80,13 +81,13 @@ func (w *Workspace) checkStandIns() error {
 	return nil
 }
 
-// WatchStandIns calls stop if checkStandIns fails before the context ends, as a script that waits to open one asks for nothing.
-func (w *Workspace) WatchStandIns(ctx context.Context, stop func(error)) {
+// Watch calls stop if checkStandIns or CheckTurn fails before the context ends, as a script that waits or computes asks for nothing.
+func (w *Workspace) Watch(ctx context.Context, stop func(error)) {
 	for ticks := time.Tick(beat / 10); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
-			if err := w.checkStandIns(); err != nil {
+			if err := cmp.Or(w.CheckTurn(), w.checkStandIns()); err != nil {
 				stop(err)
 			}
 		}

@@ -15,7 +15,9 @@ import (
 //	jobs/JOB/site-*           the folders in which its script has lain and worked
 //	jobs/JOB/contents/HASH    what its steps wrote
 //	jobs/JOB/FOLDER/          a baseline
+//	jobs/JOB/turn             the number of the start that owns its folders
 //	folders/FOLDER/JOB*       when it ran in a folder, and which files it named there
+//	kept/JOB/                 its own folder, if the user cannot write in hers; no sweep removes that
 type Store struct {
 	cache, key string
 	job        uint64
@@ -28,6 +30,10 @@ func StoreOf(cache string, job uint64, submitted time.Time) Store {
 
 func (s Store) path(names ...string) string {
 	return filepath.Join(append([]string{s.cache, "jobs", s.key}, names...)...)
+}
+
+func (s Store) ownFolder() string {
+	return filepath.Join(s.cache, "kept", fmt.Sprint(OwnPrefix, s.key))
 }
 
 func (s Store) markOf(at Site) string {
@@ -47,16 +53,22 @@ func (s Store) baselines() (all []*baseline) {
 	return all
 }
 
-// Forget frees the cache of a job that has ended. What an interrupted resume wrote stays among the user's files.
-func (s Store) Forget() {
+// Forget frees the cache of a job that has ended. It returns the copies that stay, since they have what an interrupted resume wrote.
+func (s Store) Forget() (copies []string) {
 	for _, b := range s.baselines() {
 		b.prune()
+		copies = append(append(copies, b.Earlier...), b.Private)
+	}
+	copies = slices.DeleteFunc(copies, func(path string) bool { return !exists(path) })
+	if slices.ContainsFunc(copies, func(path string) bool { return isWithin(path, resolved(s.path())) }) { // An earlier release put it there.
+		return copies
 	}
 	entries, _ := os.ReadDir(s.path()) // It may have none.
 	_ = RemoveAll(s.path())            // A later sweep tries again.
 	for _, entry := range entries {
 		s.forgetSigns(entry.Name())
 	}
+	return copies
 }
 
 const (

@@ -58,8 +58,7 @@ func (w *Workspace) checkUnvouched(r *root) error {
 		}
 	}
 	if r.IsOnlyOverwritten && changed != nil {
-		byPython := map[string]bool{}
-		changedNames(w.store.signOf(r.Root), byPython)
+		byPython := notedNames(w.store.signOf(r.Root), changesMark)
 		changed = slices.DeleteFunc(changed, func(name string) bool { return byPython[name] })
 	}
 	if len(changed) == 0 {

@@ -31,6 +31,8 @@ type Past struct {
 // Start says how to open a workspace.
 type Start struct {
 	Site
+	// Turn is the number of the start within its job.
+	Turn int
 	// InPlace takes the folders as they are.
 	InPlace bool
 	// IsStale says that the script's folder lacks a recorded file.
@@ -81,10 +83,13 @@ type root struct {
 	// skipped has the names that this start leaves out, and now lists the rest as it found them.
 	skipped map[string]bool
 	now     listing
-	// isPrivate says that the script runs in a copy. given has what that got without the script's doing.
-	isPrivate bool
-	given     listing
-	standIns  []standIn
+	// isPrivate says that the script runs in a copy. built has what that began with, and given what it got without the script's doing.
+	isPrivate    bool
+	built, given listing
+	// mounts has the names in the copy that stand for skipped ones, and linked those of the hard links to the user's large files.
+	mounts   map[string]bool
+	linked   map[uint64][]string
+	standIns []standIn
 	// restored has the files that skipped steps have put back, but that somebody else may have written.
 	// Each says whether it may take its name if that is free.
 	restored map[string]bool
@@ -101,6 +106,9 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 			w.Close()
 		}
 	}()
+	if err := w.takeOver(isStillRunning); err != nil {
+		return nil, err
+	}
 	w.chooseRoots()
 	for _, r := range w.roots {
 		if err := w.find(r); err != nil {
@@ -108,7 +116,7 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 		}
 	}
 	for _, r := range w.roots {
-		if r.isKept && !start.InPlace && (r.isAsIs || len(r.Unvouched) > 0 || isStillRunning || start.IsStale && w.rootOf(resolved(start.Folder)) == r || !maps.Equal(r.now, r.Files)) {
+		if r.isKept && !start.InPlace && (r.isAsIs || len(r.Unvouched) > 0 || isStillRunning || start.IsStale && w.rootOf(resolved(start.Folder)) == r || w.hasChanged(r)) {
 			if err := w.setApart(r); err != nil {
 				return nil, fmt.Errorf("%s cannot be shown as the job found it: %w; %s", r.Root, err, otherWays)
 			}
@@ -120,6 +128,19 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 	}
 	w.leave = w.keepSigns()
 	return w, nil
+}
+
+// hasChanged also reads the files that the job's Python has opened for writing, since a mapping may leave their times as they were.
+func (w *Workspace) hasChanged(r *root) bool {
+	if !maps.Equal(r.now, r.Files) {
+		return true
+	}
+	for name := range notedNames(w.store.signOf(r.Root), changesMark) {
+		if r.Kept[name].Hash != "" && !r.hasFirstBytes(r.Root, name, r.now[name]) {
+			return true
+		}
+	}
+	return false
 }
 
 // chooseRoots finds the baseline that has each folder of the site, or else begins one.
@@ -171,7 +192,7 @@ func (w *Workspace) find(r *root) (err error) {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(r.admit(), w.review(r), w.takeWord(r))
+		return cmp.Or(w.admit(r), w.review(r), w.takeWord(r))
 	}
 	past := w.start.Past(func(path string) bool {
 		path = resolved(path)
@@ -184,7 +205,7 @@ func (w *Workspace) find(r *root) (err error) {
 		err = cmp.Or(RemoveAll(r.store), r.add(r.now))
 		r.now = maps.Clone(r.Files) // What others have changed meanwhile is no reason for a copy.
 	}
-	if !past.HasRun && past.Written != nil {
+	if !past.HasRun && past.Written != nil && w.start.First.Folder != "" {
 		past.HasRun = w.hasWork(r, past.Written())
 	}
 	isUnknown := past.HasRun && (err != nil || !strings.Contains(past.Found, r.digest()))
@@ -194,7 +215,9 @@ func (w *Workspace) find(r *root) (err error) {
 	}
 	if r.IsOnlyOverwritten = past.TakesAsIs; isUnknown {
 		w.distrust(r, w.homes)
-	} else if !past.HasRun && past.Written != nil {
+	} else if past.HasRun {
+		w.doubtLarge(r)
+	} else if past.Written != nil {
 		if refused := w.keepToFirst(r, err == nil); refused != nil {
 			_ = RemoveAll(r.store) // Likewise.
 			return refused

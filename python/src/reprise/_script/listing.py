@@ -2,10 +2,18 @@
 
 import glob
 import os
+import re
 from collections.abc import Callable, Iterator
 from typing import Any, Self
 
 from .hooks import wrap
+
+# As copiesName and the neighbours in internal/script/workspace. A resume's copy of the user's files is not among them.
+_COPIES = re.compile(r"\.reprise-copies|\..*\.reprise-job-\d+-\d+")
+
+
+def _is_shown(name: str | bytes) -> bool:
+    return name[:1] not in (".", b".") or not _COPIES.fullmatch(os.fsdecode(name))
 
 
 class _Entries(Iterator[Any]):
@@ -13,7 +21,9 @@ class _Entries(Iterator[Any]):
 
     def __init__(self, scan: Callable[..., Any], *args: Any, **keywords: Any) -> None:
         with scan(*args, **keywords) as entries:
-            self._entries = iter(sorted(entries, key=lambda entry: entry.name))
+            self._entries = iter(
+                sorted((each for each in entries if _is_shown(each.name)), key=lambda entry: entry.name)
+            )
 
     def __next__(self) -> Any:
         return next(self._entries)
@@ -29,7 +39,7 @@ class _Entries(Iterator[Any]):
 
 
 def install() -> None:
-    wrap(os, "listdir", lambda listdir, *args, **keywords: sorted(listdir(*args, **keywords)))
+    wrap(os, "listdir", lambda listdir, *args, **keywords: sorted(filter(_is_shown, listdir(*args, **keywords))))
     scandir = os.scandir
     wrap(os, "scandir", _Entries)
     if getattr(globber := vars(glob).get("_StringGlobber", object), "scandir", None) is scandir:  # Python 3.13

@@ -10,6 +10,7 @@ import errno
 import io
 import os
 import sys
+import time
 import weakref
 from collections.abc import Callable
 from contextlib import suppress
@@ -23,9 +24,12 @@ from .hooks import wrap
 from .inputs import EVENTS, changed_by, command_of
 from .versions import looking, unwatched
 
-CHANGES, MENTIONS = "+", "?"
-"""Python changes a path itself, or gives it to a program."""
+CHANGES, MENTIONS, MOVES, SETS_MODE = "+", "?", "-", "%"
+"""Python changes a path itself, gives it to a program, takes it away, or sets its mode."""
+_REMOVALS = ("os.rename", "os.remove", "os.rmdir", "shutil.rmtree")
+_WRITES = ("open", "os.truncate", "sqlite3.connect")
 _MAX_NAMES = 200_000
+_COARSE_CLOCK = 5 if sys.platform == "linux" else time.CLOCK_REALTIME
 
 
 def decoded(text: str | None) -> str:
@@ -49,6 +53,8 @@ class Root:
     id: str
     log: str
     """Has the names of all the job's processes and starts."""
+    has_links: bool
+    """Says that the copy has hard links to the user's large files."""
     names: set[str] = field(default_factory=set)
     read: int = 0
 
@@ -69,7 +75,7 @@ class Root:
 SETTING = host.SETTING.get("workspace") or {}
 """It is empty if the script's files end with it."""
 ROOTS = [
-    Root(decoded(each["path"]), decoded(each["original"]), each["id"], decoded(each["names"]))
+    Root(decoded(each["path"]), decoded(each["original"]), each["id"], decoded(each["names"]), each["linked"])
     for each in SETTING.get("roots", ())
 ]
 _EXPOSED = [each for each in ROOTS if each.original and not SETTING["mounted"]]
@@ -80,6 +86,8 @@ rewritten: set[str] = set()
 absolute: set[str] = set()
 """Has those that were named in full, and so follow the script's folder sooner than the working one."""
 before_programs: list[Callable[[], None]] = []
+latest_time = 0
+"""Is the last that a skipped step has given a file."""
 _writers: set[Any] = set()
 
 
@@ -92,9 +100,27 @@ def stop(why: str) -> None:
     host.tell("file", name="stop", ask=why.encode(errors="replace").decode(), body={})
 
 
+def unshare(path: str, use: str) -> None:
+    """Keeps a write from reaching a large file of the user's. The ``use`` is as Use in internal/script/workspace."""
+    if (root := root_of(path := os.path.realpath(path))) and root.has_links:
+        with suppress(OSError):
+            if Path(path).stat().st_nlink > 1 and Path(path).is_file():
+                host.tell("file", name="unshare", body={"paths": encoded(path), "use": use})
+
+
+def await_clock() -> None:
+    """The clock that dates files lags by up to a tick, and what is written next must not seem older."""
+    while 0 <= latest_time - time.clock_gettime_ns(_COARSE_CLOCK) < 100_000_000:
+        time.sleep(0.001)
+
+
 def _note(event: str, args: tuple[Any, ...]) -> None:
     changed = changed_by(event, args)
-    for given in changed or command_of(event, args):
+    for n, given in enumerate(changed or command_of(event, args)):
+        await_clock()
+        if not changed or event in _WRITES:
+            empties = event == "open" and args[2] & os.O_TRUNC
+            unshare(given, "empties" if empties else "updates" if changed else "mentions")
         folder, name = os.path.split(given.rstrip("/"))
         path = os.path.realpath(given) if event == "open" else os.path.join(os.path.realpath(folder), name)  # noqa: PTH118
         if event == "os.mkdir" and os.path.lexists(path):
@@ -105,6 +131,8 @@ def _note(event: str, args: tuple[Any, ...]) -> None:
             (appended if event == "open" and args[2] & os.O_APPEND else rewritten).add(path)
         if root := root_of(path):
             root.note(CHANGES if changed else MENTIONS, path)
+            if event in _REMOVALS and n == 0:
+                root.note(MOVES, path)
 
 
 def _bar(event: str, args: tuple[Any, ...]) -> None:
@@ -128,6 +156,10 @@ def _look(path: str) -> object:
 
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
+    if event == "os.chmod" and not looking.is_on and not isinstance(args[0], int):
+        with suppress(OSError, ValueError, TypeError):
+            if root := root_of(path := os.path.realpath(os.fsdecode(args[0]))):
+                root.note(SETS_MODE, path)
     if event not in EVENTS or looking.is_on:
         return
     with suppress(OSError, ValueError), unwatched():  # The call itself says what is wrong with it.
@@ -165,6 +197,20 @@ def _across_mount(name: str, call: Callable[..., Any], src: Any, dst: Any, **key
         raise OSError(failure, os.strerror(failure), src, None, dst)
 
 
+def _change_group(call: Callable[..., None], path: Any, uid: int, gid: int, **keywords: Any) -> None:
+    """Under bubblewrap only the user's first group exists, but the host has all."""
+    try:
+        return call(path, uid, gid, **keywords)
+    except OSError as error:
+        if error.errno != errno.EINVAL or uid not in (-1, os.getuid()) or keywords.get("dir_fd"):
+            raise
+    given = Path(f"/proc/self/fd/{path}" if isinstance(path, int) else os.fsdecode(path))
+    follows = keywords.get("follow_symlinks", call.__name__ != "lchown")
+    whole = given.resolve() if follows else given.parent.resolve() / given.name
+    if failure := host.tell("file", name="chown", body={"paths": encoded(str(whole)), "group": gid}).get("answer"):
+        raise OSError(failure, os.strerror(failure), path)
+
+
 def install() -> None:
     sys.addaudithook(_audit)
     wrap(io, "open", _open)
@@ -172,3 +218,5 @@ def install() -> None:
     os.register_at_fork(before=flush)  # A step in the child would otherwise write the buffers a second time.
     for name in ("rename", "replace", "link") if SETTING.get("mounted") else ():
         wrap(os, name, partial(_across_mount, name))
+    for name in ("chown", "lchown", "fchown") if SETTING.get("mounted") else ():
+        wrap(os, name, _change_group)

@@ -2,10 +2,11 @@
 
 import os
 import stat
-from collections.abc import Iterable
-from contextlib import suppress
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 from .._wire import Json
 from . import host, names
@@ -13,6 +14,8 @@ from .effects import STORE, UNKNOWN, changes_in, doubtful, path_of
 from .folders import FOLDER, GONE, HASH_LENGTH, OTHER, folders, version_of
 from .strands import MAIN
 
+# A time in seconds, as a float, still tells two apart that differ by so much.
+_TIME_STEP_NS = 1000
 _IN_PLACE = bool(names.SETTING.get("in_place"))
 # The copy has only stand-ins for these, and the resume stops if one is touched.
 _LOST = {names.decoded(path) for root in names.SETTING.get("roots", ()) for path in root["lost"]}
@@ -20,8 +23,8 @@ _LOST = {names.decoded(path) for root in names.SETTING.get("roots", ()) for path
 
 class _Action(NamedTuple):
     change: Json
-    source: int | tuple[str, int] | None
-    """Numbers the content among that kept with the result, or has a file and an offset."""
+    source: int | str | None
+    """Numbers the content among that kept with the result, or is a path in the cache, or empty for the user's file."""
     cut: int | None = None
     """The size to which the file is first cut back."""
 
@@ -66,10 +69,25 @@ def _action(change: Json) -> _Action | None:
         return None
     if "number" in change or not _has_content(change):
         return _Action(change, change.get("number"))
-    places = [(f"{STORE}/{change.get('state')}", 0)] if STORE else []
-    if (root := names.root_of(path := path_of(change))) and root.original:
-        places.append((root.original + path[len(root.path) :], change.get("start") or 0))
-    return next((_Action(change, each) for each in places if _has(*each, change)), None)
+    if STORE and _has(stored := f"{STORE}/{change.get('state')}", 0, change):
+        return _Action(change, stored)
+    root = names.root_of(path_of(change))
+    return _Action(change, "") if root and root.original and "state" in change and _borrow(change, None) else None
+
+
+def _borrow(change: Json, file: IO[bytes] | None) -> bool:
+    """Only the host can reach the user's own folder."""
+    stretch = {"start": change.get("start") or 0, "size": change["size"], "hash": change["state"]}
+    return bool(
+        host.tell("file", file, name="lend", body={"paths": names.encoded(path_of(change))} | stretch)["answer"]
+    )
+
+
+def _link_above(path: str) -> str | None:
+    """Returns the first link on the way to a path. The step saw a folder there."""
+    if os.path.realpath(folder := Path(path).parent) == str(folder):
+        return None
+    return next((str(each) for each in reversed(Path(path).parents) if each.is_symlink()), None)
 
 
 def _is_apart(change: Json) -> bool:
@@ -111,6 +129,7 @@ def plan_skip(answer: Json) -> Plan | str:
     plan, changes = Plan(), _numbered(answer)
     if not changes:
         return plan
+    changed = set(map(path_of, changes))
     with folders.looked_at():
         for change in changes:
             now = folders.state(path := path_of(change)) if change["name"] else ""
@@ -123,7 +142,7 @@ def plan_skip(answer: Json) -> Plan | str:
             if not _has_content(change) and now == _after(change) != OTHER and now != change.get("found"):
                 continue
             name = os.fsdecode(change["name"].encode("latin-1")).encode(errors="replace").decode()
-            if not _fits(change, now):
+            if not _fits(change, now) or ((link := _link_above(path)) and link not in changed):
                 return f"{name} is not as it found it"
             if not (action := _action(change)):
                 return f"what it wrote to {name} is not at hand"
@@ -181,6 +200,7 @@ def carry_out(plan: Plan, kept: list[bytes]) -> None:
             for change in (each.change for each in reversed(plan)):
                 if _after(change) == FOLDER and stat.S_IMODE(change["mode"]):
                     Path(path_of(change)).chmod(stat.S_IMODE(change["mode"]))
+            _date([each.change for each in plan])
         except OSError as error:  # The script would take it for the step's own.
             names.stop(f"a skipped step's files cannot be put back: {error}")
     with folders.looked_at(is_restored=True):
@@ -191,10 +211,25 @@ def carry_out(plan: Plan, kept: list[bytes]) -> None:
                 host.tell("file", name="restored", body={"paths": names.encoded(*apart), "ran": ran})
 
 
+def _date(changes: list[Json]) -> None:
+    """Gives the files the present time, in the order of their recorded ones. Those that had an older time get that."""
+    made = {path_of(each): each for each in changes if each.get("at") and _after(each) != GONE}
+    began = max(time.time_ns(), names.latest_time + _TIME_STEP_NS)
+    times = {at: began + n * _TIME_STEP_NS for n, at in enumerate(sorted({each["at"] for each in made.values()}))}
+    dates = {path: each["at"] if each.get("dated") else times[each["at"]] for path, each in made.items()}
+    for path, each in made.items():  # A folder has the time of its last new entry.
+        if (folder := str(Path(path).parent)) not in made and (each.get("found") == GONE or each.get("anew")):
+            dates[folder] = max(dates.get(folder, 0), times[each["at"]])
+    for path, at in dates.items():
+        with suppress(PermissionError):  # Only its owner may.
+            os.utime(path, ns=(at, at), follow_symlinks=False)
+    names.latest_time = max(times.values(), default=names.latest_time)
+
+
 def _clear(change: Json) -> None:
     """A file that stays may be open, or have other names. One that may be another's is never written through those."""
     path = Path(path_of(change))
-    if not (it := version_of(str(path))):
+    if not (it := version_of(str(path))) or _link_above(str(path)):
         return
     if stat.S_ISDIR(it.mode):
         with suppress(OSError):  # It holds a file that the step never saw.
@@ -212,22 +247,29 @@ def _put(action: _Action, kept: list[bytes]) -> None:
     change, source, cut = action
     if (after := _after(change)) == GONE:
         return
+    if link := _link_above(path_of(change)):
+        raise OSError(f"{link} is a link")
     (path := Path(path_of(change))).parent.mkdir(parents=True, exist_ok=True)
     if after == FOLDER:
         path.mkdir(exist_ok=True)
     elif source is None:
         path.symlink_to(names.decoded(after.removeprefix("link ")))
     else:
-        pieces = [kept[source]] if isinstance(source, int) else folders.pieces(*source, source[1] + change["size"])
-        _write(path, pieces, cut if _adds(change) else 0)
+        with _writing(path, cut if _adds(change) else 0) as file:
+            if isinstance(source, int):
+                file.write(kept[source])
+            elif source:
+                file.writelines(folders.pieces(source, 0, change["size"]))
+            elif not _borrow(change, file):
+                raise OSError(f"{path} has changed meanwhile")
         if "mode" in change and path.stat().st_mode != change["mode"]:
             path.chmod(stat.S_IMODE(change["mode"]))
-        if change.get("dated"):
-            os.utime(path, ns=(change["at"], change["at"]))
 
 
-def _write(path: Path, pieces: Iterable[bytes], cut: int | None) -> None:
+@contextmanager
+def _writing(path: Path, cut: int | None) -> Iterator[IO[bytes]]:
     """Uses the script's own descriptor, if it has one, since closing another would drop its locks."""
+    names.unshare(str(path), "empties" if cut == 0 else "updates")
     if path.exists() and not os.access(path, os.W_OK):
         path.chmod(0o600)
     held = folders.held.get(str(path))
@@ -235,7 +277,7 @@ def _write(path: Path, pieces: Iterable[bytes], cut: int | None) -> None:
     with open(descriptor, "wb", closefd=not held) as file:
         at = file.tell()
         file.seek(os.fstat(descriptor).st_size if cut is None else file.truncate(cut))
-        file.writelines(pieces)
+        yield file
         if held and not held.is_log:
             file.seek(at)
     for each in held.descriptors if held and held.is_log else ():

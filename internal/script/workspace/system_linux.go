@@ -17,3 +17,12 @@ func hasLease(file *os.File) bool {
 	kind, err := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
 	return err == nil && kind == unix.F_WRLCK
 }
+
+// bornAt tells a file from an earlier one with its inode. It is 0 if the file system does not say.
+func bornAt(path string) int64 {
+	var it unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &it) != nil || it.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return it.Btime.Sec*1e9 + int64(it.Btime.Nsec)
+}

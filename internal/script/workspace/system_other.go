@@ -10,3 +10,5 @@ import (
 func takeLease(*os.File) error { return errors.ErrUnsupported }
 
 func hasLease(*os.File) bool { return false }
+
+func bornAt(string) int64 { return 0 }

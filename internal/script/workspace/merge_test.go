@@ -1,0 +1,294 @@
+package workspace
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// tick returns once the clock that dates files has passed the present.
+func (j *job) tick() {
+	clock := filepath.Join(filepath.Dir(j.folder), "clock")
+	for now := time.Now().UnixNano(); versionOf(clock).Modified <= now; time.Sleep(time.Millisecond) {
+		check(j.T, os.WriteFile(clock, []byte("1"), 0o600))
+	}
+}
+
+// crash runs a script that does not end, and then does the rest as one of its programs, or the user, would meanwhile.
+func (j *job) crash(script files, meanwhile ...func() error) {
+	j.Helper()
+	j.tick()
+	w := j.start(nil)
+	j.tick()
+	j.write(w, script)
+	for _, each := range meanwhile {
+		check(j.T, each())
+	}
+	w.Close()
+	j.tick()
+}
+
+func (j *job) in(name string) string { return filepath.Join(j.folder, name) }
+
+func (j *job) wantUnpublished(err error, names ...string) {
+	j.Helper()
+	if got, _ := errors.AsType[*Unpublished](err); got == nil || !slices.Equal(got.Names, names) {
+		j.Fatalf("publishing says %v", err)
+	}
+}
+
+func (j *job) publish(w *Workspace, script ...error) {
+	j.Helper()
+	defer w.Close()
+	check(j.T, errors.Join(append(script, w.Publish(j.Context()))...))
+}
+
+func TestAScriptInACopyCannotReachTheUsersFolder(t *testing.T) {
+	j := newJob(t, files{"thesis": "1"})
+	j.crash(files{"log": "1"})
+	w := j.start(nil)
+	defer w.Close()
+	if binds := w.Binds(); len(binds) != 1 || binds[0][1] != j.folder {
+		t.Fatalf("it has the mounts %q", binds)
+	}
+	if around := filepath.Dir(w.Site().Working); versionOf(around).Mode.Perm() != 0o700 || filepath.Base(around)[0] != '.' {
+		t.Fatalf("others can see into %s", around)
+	}
+}
+
+func TestAFileThatTheUserMovesInAfterTheCrashStays(t *testing.T) {
+	for _, moved := range []string{"mine/best", "mine"} {
+		j := newJob(t, files{"mine/best": "hers"})
+		j.crash(files{"out/best": "1"})
+		to := j.in(strings.Replace(moved, "mine", "out", 1))
+		check(t, errors.Join(os.RemoveAll(to), os.Rename(j.in(moved), to)))
+		j.wantUnpublished(j.finish(t.Context(), files{"out/best": "2"}), "out/best")
+		j.want(files{"out/best": "hers"})
+	}
+}
+
+func TestModesThatTheUserHasSetStay(t *testing.T) {
+	j := newJob(t, nil)
+	j.crash(files{"out/rows": "1", "out/best": "a", "run": "x"})
+	check(t, errors.Join(os.Chmod(j.in("out"), 0o700), os.Chmod(j.in("out/rows"), 0o600), os.Chmod(j.in("out/best"), 0o600)))
+	w := j.start(files{"out/rows": "12", "out/best": "b", "run": "x"})
+	j.publish(w, os.Chmod(w.Site().Working+"/run", 0o751))
+	j.want(files{"out/rows": "12", "out/best": "b", "run": "x"})
+	for name, mode := range map[string]fs.FileMode{"out": 0o700, "out/rows": 0o600, "out/best": 0o600, "run": 0o751} {
+		if got := versionOf(j.in(name)).Mode.Perm(); got != mode {
+			t.Errorf("%s has the mode %o", name, got)
+		}
+	}
+}
+
+func TestANewModeDoesNotSetAFilesContentBack(t *testing.T) {
+	j := newJob(t, files{"notes": "Monday", "old": "1"})
+	j.crash(files{"log": "1"}, func() error { return files{"notes": "Tuesday", "old": ""}.writeIn(j.folder) })
+	w := j.start(files{"log": "1"})
+	j.tick()
+	j.publish(w, os.Chmod(w.Site().Working+"/notes", 0o640), os.Chmod(w.Site().Working+"/old", 0o640))
+	if j.want(files{"notes": "Tuesday", "log": "1"}); versionOf(j.in("notes")).Mode != 0o640 {
+		t.Fatal("the script's mode is lost")
+	}
+}
+
+func TestAFolderThatAProgramRenamesAndBackIsThereAgain(t *testing.T) {
+	j := newJob(t, files{"b/raw": "1", "b/empty": "/"})
+	j.crash(files{"b.busy": ""}, func() error { return os.Rename(j.in("b"), j.in("b.busy")) })
+	check(t, j.finish(t.Context(), nil))
+	if j.want(files{"b/raw": "1"}); !exists(j.in("b/empty")) || exists(j.in("b.busy")) {
+		t.Fatal("the folders are not as they were")
+	}
+}
+
+func TestADatabaseThatTheScriptOnlyReadsKeepsItsLog(t *testing.T) {
+	j := newJob(t, files{"db": "0"})
+	j.crash(files{"db-wal": "", "db-shm": ""}, func() error { return files{"db-wal": "her rows", "db-shm": "index"}.writeIn(j.folder) })
+	check(t, j.finish(t.Context(), files{"db-wal": "", "db-shm": ""}))
+	j.want(files{"db": "0", "db-wal": "her rows", "db-shm": "index"})
+}
+
+func TestADatabaseThatAnotherHadOpenAndHasWrittenKeepsItsPlace(t *testing.T) {
+	j := newJob(t, files{"db": "0", "db-wal": "1"})
+	j.crash(nil, func() error { return files{"db-wal": "12"}.writeIn(j.folder) })
+	j.wantUnpublished(j.finish(t.Context(), files{"db": "01", "db-wal": ""}), "db")
+	j.want(files{"db": "0", "db-wal": "12"})
+}
+
+func TestAFilesOtherNameGetsWhatTheScriptWritesIntoItAndNothingElse(t *testing.T) {
+	j := newJob(t, files{"replaced": "0", "rewritten": "0"})
+	backup := t.TempDir()
+	check(t, errors.Join(os.Link(j.in("replaced"), backup+"/replaced"), os.Link(j.in("rewritten"), backup+"/rewritten")))
+	j.crash(files{"log": "1"})
+	w := j.start(files{"new": "01", "rewritten": "2", "log": "1"})
+	j.publish(w, os.Rename(w.Site().Working+"/new", w.Site().Working+"/replaced"))
+	j.want(files{"replaced": "01", "rewritten": "2", "log": "1"})
+	if got := filesIn(backup, true); got["replaced"] != "0" || got["rewritten"] != "2" {
+		t.Fatalf("the other names have %q", got)
+	}
+	if aside, _ := filepath.Glob(j.in("reprise-job-7/replaced-*/rewritten")); len(aside) != 1 {
+		t.Fatal("the first version is gone")
+	}
+}
+
+func TestAJobInAFolderBelowCountsAsCompany(t *testing.T) {
+	j := newJob(t, files{"out": "/"})
+	other := &job{T: t, folder: j.in("out"), store: StoreOf(j.store.cache, 8, time.Unix(1, 0))}
+	j.crash(files{"out/rows": "1"}, func() error {
+		other.start(files{"rows": "19"}).Close()
+		other.store.Forget()
+		j.tick()
+		return nil
+	})
+	j.wantUnpublished(j.finish(t.Context(), files{"out/rows": "12"}), "out/rows")
+}
+
+func TestAnEditAfterAPublicationStays(t *testing.T) {
+	j := newJob(t, nil)
+	j.crash(files{"log": "1"})
+	check(t, j.finish(t.Context(), files{"log": "1", "fit": "a", "plot": "a"}))
+	j.editLater(files{"fit": "hers"})
+	j.wantUnpublished(j.finish(t.Context(), files{"log": "1", "fit": "b", "plot": "b"}), "fit")
+	j.want(files{"log": "1", "fit": "hers", "plot": "b"})
+}
+
+func TestNothingIsPublishedThroughALinkThatTheUserHasMade(t *testing.T) {
+	j := newJob(t, files{"out/old": "1", "elsewhere/new": "hers"})
+	j.crash(files{"log": "1"})
+	check(t, files{"out": "->elsewhere"}.writeIn(j.folder))
+	j.wantUnpublished(j.finish(t.Context(), files{"out/new": "2", "log": "1"}), "out/new")
+	j.want(files{"out": "->elsewhere", "elsewhere/new": "hers", "log": "1"})
+}
+
+func TestAProgramsFileThatAnotherHasOverwrittenIsKeptAndNamed(t *testing.T) {
+	j := newJob(t, nil)
+	j.crash(nil)
+	j.editLater(files{"energy": "another's"})
+	w := j.start(nil)
+	defer w.Close()
+	check(t, files{"energy": "the job's"}.writeIn(w.Site().Working))
+	w.Restored(j.in("energy"), true)
+	j.wantUnpublished(w.Publish(t.Context()), "energy")
+	j.wantKept(files{"ours": "the job's", "theirs": "another's"})
+}
+
+func TestWhatAListingPassesOverIsPublishedToo(t *testing.T) {
+	if !asAnotherUser(t) {
+		return
+	}
+	j := newJob(t, nil)
+	j.crash(files{"log": "1"})
+	w := j.start(files{"all/reprise-job-9/counts": "1", "closed/counts": "2"})
+	j.publish(w, os.Chmod(w.Site().Working+"/closed", 0o444))
+	check(t, os.Chmod(j.in("closed"), 0o755))
+	if got := filesIn(j.folder, true); got["all/reprise-job-9/counts"] != "1" || got["closed/counts"] != "2" {
+		t.Fatalf("the folder has %q", got)
+	}
+}
+
+func TestACopyInTheCacheOutlastsItsJob(t *testing.T) {
+	if !asAnotherUser(t) {
+		return
+	}
+	j := newJob(t, files{"out/log": "0"})
+	check(t, os.Chmod(j.folder, 0o555))
+	j.crash(files{"out/log": "1"})
+	j.start(files{"out/shots": "the only copy"}).Close()
+	if kept := j.store.Forget(); len(kept) != 1 || filesIn(kept[0], true)["out/shots"] != "the only copy" {
+		t.Fatalf("what stays is %q", kept)
+	}
+}
+
+func TestALargeFileIsCopiedBeforeTheScriptChangesIt(t *testing.T) {
+	defer func(usual int64) { keptBytes = usual }(keptBytes)
+	keptBytes = 3
+	j := newJob(t, files{"large": "12345", "unused": "54321"})
+	j.crash(files{"log": "1"})
+	w := j.start(nil)
+	check(t, w.Unshare(j.in("large"), Updates))
+	j.write(w, files{"large": "6", "log": "1"})
+	j.want(files{"large": "12345", "unused": "54321", "log": "1"})
+	j.publish(w, os.Remove(j.in("unused")))
+	j.want(files{"large": "6", "log": "1"})
+	j.wantKept(files{"large": "12345"})
+}
+
+func TestASupersededStartPublishesNothing(t *testing.T) {
+	j := newJob(t, files{"thesis": "1"})
+	j.crash(files{"log": "1"})
+	earlier, later := j.start(files{"log": "12"}), j.start(files{"log": "13"})
+	defer earlier.Close()
+	if err := earlier.Publish(t.Context()); !errors.Is(err, ErrSuperseded) {
+		t.Fatalf("publishing says %v", err)
+	}
+	j.want(files{"thesis": "1", "log": "1"})
+	j.publish(later)
+	j.want(files{"thesis": "1", "log": "13"})
+}
+
+func TestACopyHasTheTimesOfFoldersAndLinks(t *testing.T) {
+	j := newJob(t, files{"may/gain": "1", "latest": "->may"})
+	setTime(j.in("may"), 5e9)
+	setTime(j.in("latest"), 6e9)
+	j.crash(files{"may/more": "1"})
+	w := j.start(nil)
+	defer w.Close()
+	if folder, link := versionOf(w.Site().Working+"/may"), versionOf(w.Site().Working+"/latest"); folder.Modified != 5e9 || link.Modified != 6e9 {
+		t.Fatalf("they have %d and %d", folder.Modified, link.Modified)
+	}
+}
+
+func TestADamagedCacheNeverReachesTheScript(t *testing.T) {
+	j := newJob(t, files{"offset": "1111"})
+	j.crash(files{"log": "1"})
+	damage := func(name, was, is string) {
+		path := filepath.Join(j.store.path(shortHash(j.folder)), name)
+		text, err := os.ReadFile(path)
+		check(t, errors.Join(err, os.WriteFile(path, bytes.Replace(text, []byte(was), []byte(is), 1), 0o600)))
+	}
+	damage("pack", "1111", "1113")
+	w := j.start(nil)
+	if got := filesIn(w.Site().Working, true); got["offset"] != "1111" {
+		t.Fatalf("the script finds %q", got)
+	}
+	w.Close()
+	damage("listing", "offset", "offsat")
+	if _, err := j.open(); !errors.As(err, new(*NoBaseline)) {
+		t.Fatalf("the resume says %v", err)
+	}
+}
+
+func TestOnlyTheFileThatAScriptMissedIsAdmitted(t *testing.T) {
+	j := newJob(t, nil)
+	j.crash(nil, func() error { return files{"results.csv": "1", "reference/results.csv": "5"}.writeIn(j.folder) })
+	w := j.start(nil)
+	_, err := w.Misses("FileNotFoundError: [Errno 2] No such file or directory: 'reference/results.csv'")
+	check(t, err)
+	w.Close()
+	w = j.start(nil)
+	defer w.Close()
+	if got := filesIn(w.Site().Working, true); len(got) != 1 || got["reference/results.csv"] != "5" {
+		t.Fatalf("the script finds %q", got)
+	}
+}
+
+func TestAWriteThatLeavesAFilesTimeIsSeen(t *testing.T) {
+	j := newJob(t, files{"counts": "0"})
+	j.crash(files{"log": "1"})
+	w := j.start(files{"counts": "4", "log": "1"})
+	setTime(w.Site().Working+"/counts", versionOf(j.in("counts")).Modified)
+	j.publish(w)
+	j.want(files{"counts": "4", "log": "1"})
+}
+
+func TestARecordedFileIsNotRemovedThroughALink(t *testing.T) {
+	j := newJob(t, files{"raw/day": "1", "job": "/", "job/data": "->../raw"})
+	RemoveRecorded(j.in("job"), "data/day", func(string) bool { return true })
+	j.want(files{"raw/day": "1", "job/data": "->../raw"})
+}

@@ -9,9 +9,9 @@ So only the equipment can refuse a late start, by `command.deadline`. That agent
 
 ## A backend that never answers
 
-In one run its job has ended, and in the other it still runs. Every request fails alike in both. The next command must not start in the second, so the device stays down in the first too, until its provider says which it is by a restart.
+In one run its job has ended, and in the other it still runs. Every request fails alike in both. The next command must not start in the second, so the device stays down in the first too, until its provider says which it is by a restart, and by deleting the [note of the job](bugs/a-vendors-job-outlived-a-crash.md).
 
-**The proof does not cover a restart.** The kit keeps no note of the job, so a restart after a crash frees the device too, though nobody has looked.
+**The proof does not cover a successor without that note.** One on another machine, or of a backend that finds no job by its id, frees the device though nobody has looked.
 
 ## A subclass of a standard gate
 

@@ -64,7 +64,7 @@ kills the journal's leader, and pauses the agent until the grid gives it up. Eac
 - Aer, `BasicSimulator` and the fake backends are isolated by default. Subclasses of them, or of `BackendDevice`, are not.
 - An isolated process starts from the state at `serve`, but with every generator of `random` and NumPy seeded afresh. Any other kind needs `command.seed`. Programs that it starts are killed with it.
 - Aer refuses some circuits that begin with a `while` loop (`Invalid jump destination`), which fails only that command. `enable_truncation=False` avoids it.
-- A served backend's target lists its own gates too, unless their angles are fixed. A researcher's gate that only shares such a name runs as it is defined. A backend without `memory` gives shots in random order. A circuit that names physical qubits is transpiled starting on them.
+- A served backend's target lists its own gates too, unless their angles are fixed. A researcher's gate that only shares such a name runs as it is defined. A result without `memory` gives shots in random order. A circuit that names physical qubits is transpiled starting on them.
 - `command.circuit` refuses variables that change while the circuit runs, delays that are not a plain length, and conditions on over 10 bits other than `==` and `!=` with numbers.
 - A shot that comes after `run` has returned is dropped. One with a whole number past 64 signed bits, or nested over 200 deep, fails the command.
 - A command that has had a whole window and not finished fails for good, unless the process was paused. A Python device that holds the interpreter's lock looks paused, so its command gets `window_ended`, and a session tries it three times.

@@ -2,6 +2,7 @@
 
 Their devices log each run to FOLDER/runs, wait while FOLDER/hold exists, and are broken while FOLDER/broken does.
 The first run that finds FOLDER/pause renames it to paused-PID, and stops its process.
+One that finds FOLDER/fork leaves a child, as a pool of processes would, for as long as that file exists.
 """
 
 import ctypes
@@ -26,6 +27,10 @@ late, bystanders = [], []
 def count(name):
     with (folder / "runs").open("a") as runs:
         print(name, file=runs)
+    if (folder / "fork").exists() and not os.fork():
+        while (folder / "fork").exists():
+            time.sleep(0.05)
+        os._exit(0)
     if (folder / "pause").exists():
         (folder / "pause").rename(folder / f"paused-{os.getpid()}")
         signal.raise_signal(signal.SIGSTOP)

@@ -18,7 +18,12 @@ def run(call, abandoned, write):
 apart, begun = Apart(lambda: None, run), threading.Event()
 threading.Thread(target=apart.run, args=({"id": 1}, threading.Event(), lambda _: begun.set()), daemon=True).start()
 begun.wait()
-if sys.argv[1] != "provider":
+if sys.argv[1] == "forker":
+    control = apart._control.fileno()
+    if not (child := os.fork()):
+        os._exit(os.path.exists(f"/dev/fd/{control}"))
+    assert os.waitpid(child, 0)[1] == 0, "a child would keep the keeper alive"
+elif sys.argv[1] != "provider":
     os.kill(apart._keeper, signal.SIGKILL)
 if sys.argv[1] == "keeper":
     while not apart.broken:
@@ -27,7 +32,7 @@ os.killpg(0, signal.SIGKILL)
 """
 
 
-@pytest.mark.parametrize("killed", ["provider", "keeper", *(["both"] if sys.platform == "linux" else [])])
+@pytest.mark.parametrize("killed", ["provider", "forker", "keeper", *(["both"] if sys.platform == "linux" else [])])
 def test_nothing_of_a_simulator_outlives_its_provider(killed):
     done = subprocess.run(
         [sys.executable, "-c", PROVIDER, killed], capture_output=True, timeout=45, start_new_session=True

@@ -15,7 +15,7 @@ from qiskit.transpiler import CouplingMap, Target
 from test_qiskit_primitives import backend  # noqa: F401
 from test_qiskit_sweeps import MEASURED, SPELL, bits_of
 
-from reprise.qiskit import Estimator, Sampler, shortening
+from reprise.qiskit import Estimator, Sampler, get_backend, shortening
 from reprise.qiskit.grouping import commuting
 from reprise.qiskit.measuring import Planner
 from reprise.qiskit.options import EstimatorOptions
@@ -85,6 +85,22 @@ def test_a_row_of_like_pubs_is_one_sweep_and_each_has_its_result(backend, device
             assert result.data.shape == np.shape(number) == result.data.meas.shape
             assert (result.data.meas.array[..., 0] == np.asarray(number)[..., None]).all()
             assert devices == 1 or result.metadata["devices"].shape == np.shape(number)
+
+
+@pytest.mark.parametrize("level", [None, 0, 1])
+def test_each_of_a_row_of_like_pubs_names_only_its_own_device(client, level):
+    backend, devices = get_backend(client=client), ["alpha/q0", "alpha/q1"]
+    if level is None:
+        job = Sampler(backend, devices=devices).run([(MEASURED, bits_of([n, n])) for n in range(16)], shots=3)
+    else:
+        estimator = Estimator(backend, {"resilience_level": level, "default_precision": 0.1}, devices=devices)
+        job = estimator.run([(SPELL, ["IIIIIIIZ", "ZIIIIIII"], bits_of(n)) for n in range(16)])
+    stated = [each.metadata for each in job.result()]
+    assert {each["device"] for each in stated} == set(devices)
+    for each in stated:
+        assert {each["device"]} == set(each["devices"].flat)
+        assert level is None or len(each["commands"]) == 1
+        assert not level or list(each["calibration"]["devices"]) == [each["device"]]
 
 
 @pytest.mark.parametrize("level", [0, 2])

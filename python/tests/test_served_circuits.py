@@ -132,7 +132,7 @@ def test_like_circuits_are_routed_alike(physical):
 
 
 def test_only_a_lasting_failure_to_tell_its_status_takes_a_backend_down(monkeypatch):
-    monkeypatch.setattr("reprise.qiskit.agent._STATUS_PAUSE_S", 0)
+    monkeypatch.setattr("reprise.qiskit.vendor_errors._PAUSES_S", (0,) * 5)
     device, busy = BackendDevice("line", line()), ConnectionError("busy")
     up, off = (SimpleNamespace(operational=each, status_msg="") for each in (True, False))
     device.backend.status = Mock(side_effect=[busy, busy, up, off, *[busy] * 100])

@@ -45,6 +45,15 @@ def test_a_batch_goes_on_at_the_standby_of_a_drained_provider(machines):
     assert standby.runs() and len(set(runs)) == len(runs) == 32
 
 
+def test_an_agent_ends_with_its_provider_though_a_child_of_that_has_its_pipes(machines):
+    grid, holder, _ = machines
+    with holder.being("fork"), grid.operator.session("spare/dial") as session:
+        assert session.run({"step": 1}, shots=1, timeout=60).ok
+        agent = holder.agent()
+        holder.stop()
+        agent.wait(60)
+
+
 def test_a_standby_leaves_a_device_alone_while_its_dead_holders_window_lasts(machines):
     grid, holder, standby = machines
     with holder.being("hold"), grid.operator.book("spare/dial", 600) as booking:

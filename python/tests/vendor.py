@@ -88,13 +88,18 @@ class ServiceJob:
     def in_final_state(self):
         with (self._folder / "polls").open("a") as polls:
             print(time.monotonic(), file=polls)
-        return not (self._result and (self._folder / "slow").exists())
+        return not self._runs()
+
+    def _runs(self):
+        return self._result and (self._folder / "slow").exists()
 
     def cancel(self):
         self._result = None
         self._note("cancelled")
 
     def result(self):
+        while self._runs():
+            time.sleep(0.01)
         if not self._result:
             raise JobError("the job was cancelled")
         return self._result

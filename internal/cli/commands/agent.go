@@ -20,14 +20,14 @@ func newAgentCommand() *cobra.Command {
 		Use:   "agent NAME",
 		Short: "Run a provider's agent, for devices that the parent process drives",
 		Long: "Run a provider's agent, for devices that the parent process drives through standard input and output.\n" +
-			"The Python kit, reprise.provider, starts this by itself. It stops when standard input closes.",
+			"The Python kit, reprise.provider, starts this by itself. It stops when standard input closes, or its parent ends.",
 		Example: "  reprise agent agent-3 --cluster /etc/reprise/reprise.toml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			agent.Node = args[0]
 			// A service manager may signal this process as well as its parent, which passes that on. The second must not cut commands short.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
-			return devicepipe.Serve(command.Context(), agent, command.InOrStdin(), command.OutOrStdout())
+			return devicepipe.ServeParent(command.Context(), agent, command.InOrStdin(), command.OutOrStdout())
 		},
 	}
 	command.Flags().StringVar(&agent.Cluster, "cluster", config.FileName, "the cluster's configuration file")

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/provider"
 )
+
+const parentPoll = 200 * time.Millisecond
 
 type declared struct {
 	Name    string `json:"name"`
@@ -95,6 +98,30 @@ type pipe struct {
 type awaited struct {
 	each    chan answer
 	givenUp chan struct{}
+}
+
+// ServeParent is Serve for the process that started this one, and also ends with that.
+// Its end of the pipes may stay open, in a child that it has forked.
+func ServeParent(ctx context.Context, config provider.Config, in io.Reader, out io.Writer) error {
+	lines, relay := io.Pipe()
+	defer lines.Close()
+	go func() {
+		_, err := io.Copy(relay, in)
+		relay.CloseWithError(err)
+	}()
+	served := make(chan struct{})
+	defer close(served)
+	go func(parent int) {
+		for os.Getppid() == parent {
+			select {
+			case <-served:
+				return
+			case <-time.After(parentPoll):
+			}
+		}
+		relay.CloseWithError(io.EOF)
+	}(os.Getppid())
+	return Serve(ctx, config, lines, out)
 }
 
 // Serve runs an agent until the context ends, it fails, or the other process closes its end.

@@ -36,6 +36,16 @@ _PID_BYTES, _PULSE_BYTES = 4, 4096
 _controls: list[socket.socket] = []
 
 
+def _close_controls() -> None:
+    """A keeper ends when its socket closes, so no other child, such as a pool's worker, may hold that open."""
+    for each in _controls:
+        each.close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_controls)
+
+
 class Apart:
     """One device's keeper and worker. Both end when this process does, however that ends."""
 
@@ -149,8 +159,6 @@ def _flush() -> None:
 
 def _keep(control: socket.socket, pulse: socket.socket, prepare: Callable[[], None], run: Run) -> None:
     """Replaces the worker whenever it is sent a socket for one."""
-    for each in _controls:
-        each.close()
     os.setpgid(0, 0)  # It has to outlive the server, even if that one's whole group is killed.
     # A service manager may send these to every process, and the server has commands to abandon first.
     signal.signal(signal.SIGINT, signal.SIG_IGN)

@@ -139,6 +139,8 @@ class Device(ABC):
     together = 0
     """How many circuits ``run_together`` takes as one job. Set it if each job has a cost, such as a vendor's queue."""
     _ends_with_its_process = False
+    _agent = ""
+    """The cluster and the agent that serve it."""
 
     def __init__(
         self,
@@ -211,6 +213,8 @@ def serve(
     if not (binary := shutil.which("reprise")):
         raise RepriseError("serving devices needs the reprise command on the PATH")
     devices = list(devices)
+    for device in devices:
+        device._agent = f"{os.path.realpath(cluster)} {node}"
     if stops_within is None and all(device._ends_with_its_process for device in devices):
         stops_within = _SIMULATOR_STOPS_S
     with _serving(devices) as answer:

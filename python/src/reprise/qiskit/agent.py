@@ -4,18 +4,15 @@ python -m reprise.qiskit.agent agent-3 aer=qiskit_aer:AerSimulator --cluster rep
 """
 
 import argparse
-import functools
 import logging
 import os
 import pickle
 import pkgutil
-import random
 import sys
 import threading
 import time
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any
 
@@ -28,16 +25,19 @@ from .. import provider
 from .._wire import Json
 from ..errors import RepriseError
 from .export import IN_PLACE_MARK
-from .listing import circuit_of, shot_reader, written_bits
+from .listing import circuit_of, written_bits
 from .natives import Natives
 from .target import describe
 from .translation import Translation
+from .vendor_errors import is_lost, is_refusal, patiently
+from .vendor_note import JobNote
+from .vendor_results import positions, shots_in
 
 # A service is asked about a job at first after so long, and then less often the longer it takes.
 _LOCAL_POLL_S, _REMOTE_POLL_S, _LONGEST_POLL_S = 0.001, 0.06, 0.5
 _FETCH_RETRIES = 3
-# Together well within the 30 s that the kit waits for a check.
-_STATUS_RETRIES, _STATUS_PAUSE_S = 5, 2.0
+# Some jobs move only while their result is asked for. That may be what runs them, so one who asks has time to finish.
+_FETCH_AFTER_S, _FETCH_GRACE_S = 1.0, 1.0
 _UNANSWERED_BEFORE_FETCH = 10
 # A backend keeps all of a result's different outcomes, or with memory all its shots, in several copies.
 _MAX_RESULT_BITS = 1 << 27
@@ -49,7 +49,7 @@ _log = logging.getLogger("reprise.provider")
 
 
 class BackendDevice(provider.Device):
-    """Calls ``backend.run`` at most once for each command, with ``run_options``, on a circuit named by its id.
+    """Has ``backend.run`` run each command at most once, with ``run_options``, as a circuit named by its id.
 
     A circuit that is native already runs as it is. Any other is translated without optimising, on the same qubits if
     it names physical ones. One of a mitigated estimate fails if it would have to be routed.
@@ -76,15 +76,18 @@ class BackendDevice(provider.Device):
         if not isinstance(backend, BackendV2):
             raise TypeError(f"device {name} needs a BackendV2, not a {type(backend).__name__}")
         self._isolated_unasked = isolated is None and type(self) is BackendDevice and _is_local_simulator(backend)
-        super().__init__(name, qubits or backend.num_qubits or 24, isolated=isolated or self._isolated_unasked)
+        qubits = qubits or patiently(lambda: backend.num_qubits) or 24
+        super().__init__(name, qubits, isolated=isolated or self._isolated_unasked)
         self.backend, self._run_options = backend, run_options
         self._ends_with_its_process = type(self).run is BackendDevice.run and _is_local_simulator(backend)
         if together is None and type(self).run is BackendDevice.run and not _is_simulator(backend):
-            together = backend.max_circuits
-        self.together = int(together or 0)
+            with suppress(Exception):  # Lists only save time.
+                together = int(backend.max_circuits)
+        self.together, self._may_list = int(together or 0), True
         if shot_seconds is None:
-            shot_seconds = getattr(backend, "default_rep_delay", None) or 0
-        self._shot_seconds = shot_seconds
+            with suppress(Exception):
+                shot_seconds = float(backend.default_rep_delay)
+        self._shot_seconds = shot_seconds or 0
         self._status = provider.Status()
 
     def _forked(self) -> None:
@@ -103,7 +106,7 @@ class BackendDevice(provider.Device):
         if self._isolated_unasked:
             return None  # Its process could miss a change, and give wrong shots.
         run_options = [(_RUN_OPTION + name, value) for name, value in self._run_options.items()]
-        for name, value in [*self.backend.options.items(), *run_options]:
+        for name, value in [*(self.backend.options or {}).items(), *run_options]:
             with suppress(Exception):  # An executor, for one, cannot be sent.
                 pickled[name] = pickle.dumps(value)
         return pickled
@@ -121,54 +124,79 @@ class BackendDevice(provider.Device):
         self._inherited = state
 
     def check(self) -> provider.Status:
-        if hasattr(self.backend, "status") and not (status := self._asked_status()).operational:
-            raise RepriseError(f"{self.backend.name} is not operational: {status.status_msg}")
-        target = describe(self.backend.target, self._shot_seconds)
+        outage, target = patiently(self._asked)
+        if target is None:
+            raise RepriseError(f"{self.backend.name} is not operational: {outage}")
         calibration = [[e.name, e.qubits, e.seconds, e.error] for e in target.instructions if e.seconds or e.error]
-        settings = {"backend": self.backend.name, "version": self.backend.backend_version, "gates": calibration}
+        version = self.backend.backend_version
+        settings = {"backend": self.backend.name, "version": version and str(version), "gates": calibration}
         if (latest := provider.Status(target, settings)) != self._status:  # The kit sends each new object.
             self._status = latest
         return self._status
 
-    def _asked_status(self) -> Any:
-        """A service refuses a request now and then, which is no reason to cancel the job that it runs."""
-        for _ in range(_STATUS_RETRIES):
-            with suppress(Exception):
-                return self.backend.status()
-            time.sleep(_STATUS_PAUSE_S)
-        return self.backend.status()
+    def _asked(self) -> tuple[str | None, provider.DeviceTarget | None]:
+        outage = _outage(self.backend)
+        return outage, None if outage else describe(self.backend.target, self._shot_seconds)
 
     def run(self, command: provider.Command) -> object:
         circuit, _ = self._prepared(command)
-        result = _awaited(self._start(circuit, command), command, self._least_poll)
+        note = self._freed(command)
+        result = self._finished(self._start(circuit, command), command, note)
         if not result.success:
             raise QiskitError(str(result.status))
-        return self._sampled(result.data(0), command)
+        if isinstance(shots := _own(result, positions(result, [command.id]), command), Exception):
+            raise shots
+        return shots
 
     def run_together(self, commands: Sequence[provider.Command]) -> Sequence[provider.Sampled | Exception]:
         first, prepared, seconds = commands[0], [], 0.0
         with suppress(Exception):  # That one fails in its own turn.
-            for command in commands:
+            for command in commands if self._may_list else ():
                 circuit, length = self._prepared(command)
                 first.check(seconds := seconds + length)
                 prepared.append(circuit)
         if not prepared:
             return []
         try:
-            first.check()
-            result = _awaited(self._start(prepared, first), first, self._least_poll)
-            return [self._nth_of(result, n, command) for n, command in enumerate(commands[: len(prepared)])]
-        except Exception as error:  # Any of them may have run.
-            return [error] * len(prepared)
-
-    def _nth_of(self, result: Any, position: int, command: provider.Command) -> provider.Sampled | Exception:
-        try:
-            return self._sampled(result.data(position), command)
+            note = self._freed(first)
         except Exception as error:
-            return error
+            return [error]
+        job, commands = None, commands[: len(prepared)]
+        try:
+            job = self._start(prepared, first)
+            result = self._finished(job, first, note)
+            found = positions(result, [each.id for each in commands])
+        except Exception as error:
+            if job is None and is_refusal(error):
+                return []
+            cause = provider._failure(error)["error"]
+            return [QiskitError(f"the job that this circuit was in failed, and may have run it: {cause}")] * len(
+                prepared
+            )
+        if result.results and not found:
+            self._may_list = False
+            _log.warning("%s gives results that cannot be told apart, so it now gets single circuits", self.name)
+        return [_own(result, found, each) for each in commands]
+
+    def _freed(self, command: provider.Command) -> JobNote:
+        """Ends the job that a crash has left. Only a process that is given a command surely holds the device."""
+        note = JobNote(f"{self._agent} {self.name}", self.backend)
+        if (left := patiently(note.left)) is not None:
+            with suppress(Exception):  # Its result is nobody's.
+                _awaited(left, command, self._least_poll, is_unwanted=True)
+        note.clear()
+        command.check()
+        return note
+
+    def _finished(self, job: JobV1, command: provider.Command, note: JobNote) -> Any:
+        note.write(job)
+        try:
+            return _awaited(job, command, self._least_poll)
+        finally:
+            note.clear()
 
     def _memory(self, command: provider.Command) -> Json:
-        return {"memory": True} if command.stream and "memory" in self.backend.options else {}
+        return {"memory": True} if command.stream and "memory" in (self.backend.options or ()) else {}
 
     def _prepared(self, command: provider.Command) -> tuple[QuantumCircuit, float]:
         """Returns a command's native circuit and the seconds of a shot, unless it is too large or too long."""
@@ -187,30 +215,22 @@ class BackendDevice(provider.Device):
     def _least_poll(self) -> float:
         return _LOCAL_POLL_S if _is_simulator(self.backend) else _REMOTE_POLL_S
 
-    def _sampled(self, data: Json, command: provider.Command) -> provider.Sampled:
-        if "counts" not in data and not list(written_bits(command.circuit["instructions"])):
-            data = {"counts": {"0x0": command.shots}}
-        shots = data.get("memory") if self._memory(command) else None
-        if shots is None:
-            # The backend keeps no order. A sorted one would look like a drift that never happened.
-            shots = list(Counter(data["counts"]).elements())
-            random.shuffle(shots)
-        return provider.Sampled(list(map(functools.cache(shot_reader(command.circuit)), shots)))
-
     def _native(
         self, listing: Json, name: str, in_place: bool = False, command: provider.Command | None = None
     ) -> QuantumCircuit:
-        circuit = circuit_of(listing, name, Natives(self.backend.target))
+        target = patiently(lambda: self.backend.target)
+        circuit = circuit_of(listing, name, Natives(target))
         found: dict[str, Any] = {}
-        GatesInBasis(target=self.backend.target)(circuit, found)
+        GatesInBasis(target=target)(circuit, found)
         if found["all_gates_in_basis"]:
             return circuit
-        translation = Translation.of(self.backend, listing, name, in_place)
+        translation = patiently(lambda: Translation.of(self.backend, listing, name, in_place))
         return translation.apart(command) if command and translation.is_long else translation.here()
 
     def _duration(self, circuit: QuantumCircuit) -> float:
+        target = patiently(lambda: self.backend.target)
         try:
-            return float(circuit.estimate_duration(self.backend.target))
+            return float(circuit.estimate_duration(target))
         except QiskitError:  # It has control flow, or the backend has no durations.
             return 0
 
@@ -225,34 +245,73 @@ def _is_simulator(backend: BackendV2) -> bool:
     return any(kind.__name__ in _LOCAL_SIMULATORS for kind in type(backend).__mro__)
 
 
-def _awaited(job: JobV1, command: provider.Command, least_poll: float = _LOCAL_POLL_S) -> Any:
-    """A job keeps the device until it is known to have ended, so that no two ever run at once."""
-    began, cancelled, failures = time.monotonic(), False, 0
-    fetched: list[Any] = []
-    fetcher, unanswered = threading.Thread(), 0
+def _outage(backend: BackendV2) -> str | None:
+    """Qiskit defines no status, so vendors give IBM's object, a truth value, a word, or nothing."""
+    try:
+        status: Any = getattr(backend, "status", None)
+        status = status() if callable(status) else status
+    except NotImplementedError:
+        return None
+    word = str(getattr(status, "name", status))
+    if status is False or not getattr(status, "operational", True) or word.lower() in ("offline", "retired"):
+        return str(getattr(status, "status_msg", None) or f"its status is {word}")
+    return None
 
-    def fetch() -> None:
-        with suppress(Exception):
-            fetched.append(job.result())
 
-    while True:
-        if fetched:
-            return fetched[0]
-        # A result also shows that the job has ended. Asking waits for that, and this thread must be free to cancel.
-        if unanswered >= _UNANSWERED_BEFORE_FETCH and not fetcher.is_alive():
-            fetcher = threading.Thread(target=fetch, daemon=True)
-            fetcher.start()
+def _own(result: Any, found: Mapping[str, int], command: provider.Command) -> provider.Sampled | Exception:
+    if command.id not in found:
+        return RepriseError(
+            f"none of the {len(result.results)} results of the backend's job is known to be this circuit's"
+        )
+    try:
+        return shots_in(result.data(found[command.id]), command)
+    except Exception as error:
+        return error
+
+
+def _in_background(work: Callable[[], Any]) -> Future[Any]:
+    """An executor's thread would keep the process from ending."""
+    future: Future[Any] = Future()
+
+    def carry_out() -> None:
         try:
-            if job.in_final_state():
+            future.set_result(work())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=carry_out, daemon=True).start()
+    return future
+
+
+def _awaited(
+    job: JobV1, command: provider.Command, least_poll: float = _LOCAL_POLL_S, *, is_unwanted: bool = False
+) -> Any:
+    """A job keeps the device until it is known to have ended, so that no two ever run at once."""
+    began, cancelled, failures, unanswered = time.monotonic(), False, 0, 0
+    fetch: Future[Any] | None = None
+    fetch_at, has_status = began + _FETCH_AFTER_S, True
+    while True:
+        # A result also shows that the job has ended. Asking waits for that, and this thread must be free to cancel.
+        if fetch and fetch.done():
+            if not (error := fetch.exception()) or not (has_status or is_lost(error)):
+                return fetch.result()
+            if is_lost(error) or unanswered >= _UNANSWERED_BEFORE_FETCH:
+                fetch, fetch_at = None, time.monotonic() + _FETCH_AFTER_S
+        try:
+            if has_status and job.in_final_state():
                 break
             unanswered = 0
+        except NotImplementedError:
+            fetch_at, has_status = began, False
         except Exception:
             if not failures:
                 _log.warning("cannot tell whether command %s has ended; asking on", command.id, exc_info=True)
             failures, unanswered = failures + 1, unanswered + 1
+        if not fetch and time.monotonic() >= fetch_at:
+            fetch = _in_background(job.result)
         least = max(least_poll, _LOCAL_POLL_S * 2 ** min(failures, 10))
         pause = min(least + (time.monotonic() - began) / 20, _LONGEST_POLL_S)
-        if command.abandoned.is_set():
+        if is_unwanted or command.abandoned.is_set():
             if not cancelled:
                 with suppress(Exception):  # It is tried again.
                     job.cancel()
@@ -260,10 +319,15 @@ def _awaited(job: JobV1, command: provider.Command, least_poll: float = _LOCAL_P
             time.sleep(pause)
         else:
             command.abandoned.wait(pause)
+    if fetch and wait([fetch], _FETCH_GRACE_S).done and not fetch.exception():
+        return fetch.result()
     # The result is there, and device time was spent on it, so a broken connection is worth a few more tries.
     for _ in range(_FETCH_RETRIES):
-        with suppress(ConnectionError, TimeoutError):
+        try:
             return job.result()
+        except Exception as error:
+            if not is_lost(error):
+                raise
         command.abandoned.wait(_LONGEST_POLL_S)
     return job.result()
 

@@ -63,7 +63,8 @@ class Analysis:
         for each, metadata in zip(results, self.circuit_metadata, strict=False):
             each.metadata["circuit_metadata"] = metadata
         parts = (
-            unstacked(each) if plan.get("stacked") else [each] for each, plan in zip(results, self._plans, strict=True)
+            unstacked(each, plan, of_pub[n]) if plan.get("stacked") else [each]
+            for n, (each, plan) in enumerate(zip(results, self._plans, strict=True))
         )
         results = list(chain.from_iterable(parts))
         return PrimitiveResult(results, whole) if samples else EstimatorResult(results, whole, self)

@@ -1,6 +1,8 @@
 """Runs a row of pubs that differ only in their values and observables as one, with a further axis in front."""
 
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 from itertools import groupby
 from typing import Any, TypeVar
 
@@ -8,6 +10,11 @@ import numpy as np
 from qiskit.primitives import BindingsArray, DataBin, ObservablesArray, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
+
+from .._script import edition
+from .._wire import Json
+from ..outcomes import Outcome
+from .job import origin, provenance_of_rows
 
 Pub = TypeVar("Pub", SamplerPub, EstimatorPub)
 
@@ -42,14 +49,37 @@ def _stack(arrays: list[Any], axes: int) -> Any:
     return np.stack(arrays).reshape(len(arrays), *[1] * (axes - arrays[0].ndim), *arrays[0].shape)
 
 
-def unstacked(whole: PubResult) -> Iterator[PubResult]:
+def unstacked(whole: PubResult, plan: Json, outcomes: Sequence[Outcome]) -> Iterator[PubResult]:
+    """All that a pub's result says of its origin comes from its own rows."""
+    twirls = plan.get("twirls", 1)  # A sampler's plan has their shots too.
+    of_pub = _dealt(
+        outcomes, whole.data.size // whole.data.shape[0] * (twirls if isinstance(twirls, int) else twirls[0])
+    )
     for n in range(whole.data.shape[0]):
         data = {name: each[n, ...] if isinstance(each, np.ndarray) else each[n] for name, each in whole.data.items()}
         metadata = _part(whole.metadata, n)
+        if not edition.is_before(2):
+            metadata |= (origin if "commands" in metadata else provenance_of_rows)(of_pub[n])
+            if calibration := metadata.get("calibration"):
+                used = (metadata["device"] or "").split(", ")
+                own = {name: each for name, each in calibration["devices"].items() if name in used}
+                metadata["calibration"] = calibration | {"devices": own}
         if "spans" in metadata:
             metadata["spans"] = [(at[1:], *rest) for at, *rest in metadata["spans"] if at[0] == n]
         metadata["circuit_metadata"] = dict(metadata["circuit_metadata"])
         yield type(whole)(DataBin(**data, shape=whole.data.shape[1:]), metadata=metadata)
+
+
+def _dealt(outcomes: Sequence[Outcome], places: int) -> dict[int, list[Outcome]]:
+    """Returns for each pub, of so many places, its commands with only its rows."""
+    of_pub = defaultdict(list)
+    for outcome in outcomes:
+        rows = defaultdict(list)
+        for place, row in zip(outcome.label["places"], outcome.rows or [outcome], strict=True):
+            rows[place // places].append(row)
+        for n, own in rows.items():
+            of_pub[n].append(replace(outcome, rows=own))
+    return of_pub
 
 
 def _part(metadata: dict[Any, Any], n: int) -> dict[Any, Any]:

@@ -1,0 +1,17 @@
+# A vendor's job outlived the kit's crash
+
+**How it showed.** A provider was killed during a job of 40 s and started again. The next researcher's job was sent while the first still ran.
+
+**Found by.** A second reader (a model) of the limits, and shown by an independent tester (a model).
+
+**Cause.** Only the dead process knew the job.
+
+**Fix.** `qiskit/vendor_note.py` keeps the job's id in a file until it has ended. Before it starts a job, the kit cancels and awaits any that the file names. If the vendor cannot be reached, the command fails and the note stays.
+
+Doing that at the first `check` was rejected: a second process that is started by mistake checks its devices before it is refused, and would cancel the holder's job.
+
+**Test.** `test_a_job_that_a_crash_has_left_ends_before_the_next_starts`.
+
+**Cost.** One synced write for each job. The old job goes on until the device's next command, whose window pays for the wait.
+
+**What is left.** A standby on another machine has no note. Nor has a backend without `retrieve_job` or `service.job`, or a process that dies before `backend.run` returns. `stops_within` covers those.

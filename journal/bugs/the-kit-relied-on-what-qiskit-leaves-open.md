@@ -1,0 +1,21 @@
+# The kit relied on what Qiskit leaves open
+
+**How it showed.**
+
+| The backend | What happened |
+|---|---|
+| Its `status()` is a bool, or `status` is a value. | The device never came up. |
+| Its `max_circuits` is not implemented. | The provider crashed. |
+| Its job becomes final only inside `result()`. | The result was never fetched, and the device stayed down. |
+| It fetches its `target`, and one fetch times out. | A sound job was cancelled. |
+
+**Found by.** An independent tester (a model), with stand-ins that follow vendors' packages.
+
+**Cause.** The kit took IBM's habits for Qiskit's promises, and repeated only a failed call of `status()`.
+
+**Fix.** What is optional may be missing or of any shape. Every request that changes nothing is repeated for 10 s. A job that has not ended after a second is also asked for its result, on another thread.
+That call may be what runs the job, so it is repeated only if it failed, or is still out a second after the job is final.
+
+**Tests.** In `test_served_backends.py`: `test_a_backend_is_served_whatever_it_makes_of_what_is_optional`, `test_a_job_that_ends_only_in_its_result_is_asked_for_that_once`, `test_a_failed_fetch_of_the_target_fails_neither_a_check_nor_a_command`.
+
+**Cost.** A job of over a second may be polled by the vendor's own `result()` as well as by the kit, and its result may come up to a second later. Fetching at once was rejected, as quick jobs would pay that too.

@@ -1,0 +1,67 @@
+"""A note on disk of the vendor's job that a device has under way, since that job outlives a crash of this process."""
+
+import hashlib
+import logging
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from qiskit.providers import BackendV2, JobV1
+
+from .vendor_errors import is_lost
+
+_log = logging.getLogger("reprise.provider")
+
+
+def _home() -> Path:
+    """A service's user may have none."""
+    try:
+        return Path.home()
+    except RuntimeError:
+        return Path()
+
+
+class JobNote:
+    """``device`` tells it from every other on this machine. It does nothing for a backend that finds no job by id."""
+
+    def __init__(self, device: str, backend: BackendV2) -> None:
+        state = os.environ.get("XDG_STATE_HOME") or _home() / ".local/state"
+        self._path = Path(state, "reprise", "vendor-jobs", hashlib.sha256(os.fsencode(device)).hexdigest()[:32])
+        self._retrieve: Callable[[str], JobV1] | None = None
+        with suppress(Exception):
+            self._retrieve = getattr(backend, "retrieve_job", None) or backend.service.job
+
+    def write(self, job: JobV1) -> None:
+        if not self._retrieve:
+            return
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            with self._path.open("w") as file:
+                print(job.job_id(), end="", file=file, flush=True)
+                os.fsync(file)
+        except Exception as error:  # The job is under way, and has to be awaited whatever happens.
+            _log.warning("cannot note a vendor's job, which would go on after a crash; set XDG_STATE_HOME: %s", error)
+
+    def left(self) -> JobV1 | None:
+        """Returns the job that nobody has seen end. Raises if the vendor cannot be reached."""
+        job_id = ""
+        with suppress(OSError):
+            job_id = self._path.read_text()
+        if not (job_id and self._retrieve):
+            return None
+        _log.warning(
+            "the vendor's job %s may still run, so no other starts; delete %s to forget it", job_id, self._path
+        )
+        try:
+            return self._retrieve(job_id)
+        except Exception as error:
+            if is_lost(error):
+                raise
+            _log.warning("the vendor no longer knows job %s: %s", job_id, error)
+            return None
+
+    def clear(self) -> None:
+        if self._retrieve:
+            with suppress(OSError):
+                self._path.unlink()

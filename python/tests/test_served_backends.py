@@ -1,0 +1,255 @@
+"""The kit relies on little more of a vendor's backend than Qiskit promises."""
+
+import json
+import threading
+import time
+from types import SimpleNamespace
+
+import pytest
+from qiskit.circuit import Measure
+from qiskit.circuit.library import XGate
+from qiskit.exceptions import QiskitError
+from qiskit.providers import BackendV2, JobError, JobStatus, JobV1, Options
+from qiskit.result import Result
+from qiskit.transpiler import Target
+
+from reprise import RepriseError, provider
+from reprise.qiskit import agent, vendor_errors
+from reprise.qiskit.agent import BackendDevice
+
+SHOTS = 40
+
+
+class Job(JobV1):
+    state, fetches = JobStatus.DONE, 0
+
+    def submit(self):
+        pass
+
+    def status(self):
+        return self.state
+
+    def cancel(self):
+        self.state = JobStatus.CANCELLED
+
+    def result(self):
+        self.fetches += 1
+        return Result.from_dict({"backend_name": "", "backend_version": "", "success": True} | self.metadata)
+
+
+class Vendor(BackendV2):
+    """Each shot of a circuit is the last number of its name. A test may have `edit` change a job's results."""
+
+    max_circuits, kind = 10, Job
+
+    def __init__(self, edit=lambda results: results):
+        super().__init__(name="vendor")
+        self.edit, self.jobs = edit, []
+
+    @classmethod
+    def _default_options(cls):
+        return Options()
+
+    @property
+    def target(self):
+        target = Target(num_qubits=2)
+        target.add_instruction(XGate())
+        target.add_instruction(Measure())
+        return target
+
+    def run(self, circuits, shots):
+        names = [each.name for each in (circuits if isinstance(circuits, list) else [circuits])]
+        results = [
+            {"shots": shots, "success": True, "header": {"name": name}, "data": {"counts": {f"0x{name[-1]}": shots}}}
+            for name in names
+        ]
+        self.jobs.append(self.kind(self, str(len(self.jobs)), results=self.edit(results)))
+        return self.jobs[-1]
+
+
+def command(number, stream=False):
+    measures = [{"name": "measure", "qubits": [n], "bits": [n]} for n in range(2)]
+    circuit = {"qubits": 2, "bits": 2, "registers": [[0, 1]], "physical": False, "instructions": measures}
+    call = {"command": f"1.0.{number}", "shots": SHOTS, "inputs": {}, "stream": stream, "fence": 1, "longest_shot": 1}
+    call |= {"deadline": time.time() + 600, "program": '""', "circuit": json.dumps(circuit)}
+    return provider.Command(call, threading.Event(), print)
+
+
+def spelled(device):
+    results = device.run_together([command(n) for n in range(4)])
+    return [None if isinstance(each, Exception) else int(each.shots[0], 2) for each in results]
+
+
+def renamed(results, name):
+    return [each | {"header": {"name": name}} for each in results]
+
+
+@pytest.fixture(autouse=True)
+def _hasty(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    monkeypatch.setattr(vendor_errors, "_PAUSES_S", (0, 0))
+    monkeypatch.setattr(agent, "_LONGEST_POLL_S", 0.001)
+
+
+@pytest.mark.parametrize(
+    ("edit", "wanted"),
+    [
+        (lambda results: results[::-1], [0, 1, 2, 3]),
+        (lambda results: results[:1] + results[2:], [0, None, 2, 3]),
+        (lambda results: results[:2] + results[1:3], [0, None, 2, None]),
+        (lambda results: renamed(results, "circuit"), [0, 1, 2, 3]),
+        (lambda results: renamed(results[1:], "circuit"), [None] * 4),
+    ],
+)
+def test_no_circuit_gets_anothers_result(edit, wanted):
+    assert spelled(BackendDevice("q", Vendor(edit))) == wanted
+
+
+def test_a_single_circuit_gets_no_result_that_names_another():
+    with pytest.raises(RepriseError, match="known to be this circuit's"):
+        BackendDevice("q", Vendor(lambda results: renamed(results, "1.0.7"))).run(command(1))
+
+
+def test_a_backend_whose_results_cannot_be_told_apart_gets_no_more_lists():
+    device = BackendDevice("q", vendor := Vendor(lambda results: renamed(results, "1.0.0")))
+    assert (spelled(device), spelled(device), len(vendor.jobs)) == ([None] * 4, [], 1)
+
+
+def test_shots_keep_their_order_though_the_backend_has_no_option_for_that():
+    memory = ["0x0"] * (SHOTS // 2) + ["0x1"] * (SHOTS // 2)
+    data = {"memory": memory, "counts": {"0x0": SHOTS // 2, "0x1": SHOTS // 2}}
+    device = BackendDevice("q", Vendor(lambda results: [results[0] | {"data": data}]))
+    assert device.run(command(0, stream=True)).shots == [f"0{each[-1]}" for each in memory]
+
+
+def caused(error, cause):
+    error.__cause__ = cause
+    return error
+
+
+def answered(status):
+    error = OSError(f"HTTP {status}")
+    error.response = SimpleNamespace(status_code=status)
+    return error
+
+
+@pytest.mark.parametrize(
+    ("error", "is_refusal"),
+    [
+        (ValueError("too long"), True),
+        (QiskitError("too long"), True),
+        (type("CircuitValidationError", (RuntimeError,), {})(), True),
+        (answered(413), True),
+        (answered(504), False),
+        (ConnectionError(), False),
+        (caused(QiskitError("no job was made"), type("ReadTimeout", (Exception,), {})()), False),
+        (json.JSONDecodeError("cut short", "", 0), False),
+        (JobError("it failed"), False),
+        (RuntimeError(), False),
+    ],
+)
+def test_a_list_comes_again_only_if_the_backend_objected_to_it(error, is_refusal):
+    def fail(_):
+        raise error
+
+    assert spelled(BackendDevice("q", Vendor(fail))) == ([] if is_refusal else [None] * 4)
+
+
+def test_a_result_is_fetched_again_after_any_librarys_timeout():
+    class Slow(Job):
+        def result(self):
+            result = super().result()
+            if self.fetches == 1:
+                raise type("ReadTimeout", (Exception,), {})
+            return result
+
+    (vendor := Vendor()).kind = Slow
+    assert spelled(BackendDevice("q", vendor)) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("has_status", [True, False])
+def test_a_job_that_ends_only_in_its_result_is_asked_for_that_once(monkeypatch, has_status):
+    class Direct(Job):
+        def status(self):
+            if time.monotonic() > began + 20:
+                pytest.fail("its result was never taken")
+            if not has_status:
+                raise NotImplementedError
+            return JobStatus.DONE if self.fetches else JobStatus.RUNNING
+
+    monkeypatch.setattr(agent, "_FETCH_AFTER_S", 0)
+    monkeypatch.setattr(agent, "_FETCH_GRACE_S", 60)
+    began, (vendor := Vendor()).kind = time.monotonic(), Direct
+    assert (spelled(BackendDevice("q", vendor)), vendor.jobs[0].fetches) == ([0, 1, 2, 3], 1)
+
+
+def unimplemented(_):
+    raise NotImplementedError
+
+
+@pytest.mark.parametrize(
+    "own",
+    [
+        {"status": lambda _: True},
+        {"status": "ONLINE"},
+        {"status": unimplemented},
+        {"max_circuits": property(unimplemented)},
+        {"default_rep_delay": property(unimplemented)},
+        {"_default_options": classmethod(lambda _: None)},
+    ],
+)
+def test_a_backend_is_served_whatever_it_makes_of_what_is_optional(own):
+    device = BackendDevice("q", type("Own", (Vendor,), own)())
+    assert device.check().target.instructions and device.run(command(2, stream=True)).shots == ["10"] * SHOTS
+
+
+@pytest.mark.parametrize("status", [lambda _: False, "OFFLINE", lambda _: SimpleNamespace(operational=False)])
+def test_a_backend_that_says_it_is_down_is(status):
+    with pytest.raises(RepriseError, match="not operational"):
+        BackendDevice("q", type("Own", (Vendor,), {"status": status})()).check()
+
+
+def test_a_failed_fetch_of_the_target_fails_neither_a_check_nor_a_command():
+    class Fetching(Vendor):
+        fails = False
+
+        @property
+        def target(self):
+            self.fails = not self.fails
+            if self.fails:
+                raise TimeoutError
+            return super().target
+
+    device = BackendDevice("q", Fetching())
+    assert device.check().target.instructions and spelled(device) == [0, 1, 2, 3]
+
+
+def test_a_job_that_a_crash_has_left_ends_before_the_next_starts(monkeypatch, tmp_path):
+    class Lasting(Vendor):
+        def retrieve_job(self, job_id):
+            if not self.is_reachable:
+                raise ConnectionError
+            return self.jobs[int(job_id)]
+
+        def run(self, *given, **options):
+            assert all(each.in_final_state() for each in self.jobs)
+            return super().run(*given, **options)
+
+    def crash(job, *_):
+        job.state = JobStatus.RUNNING
+        notes.update({each: each.read_text() for each in tmp_path.glob("*/*/*")})
+        raise SystemExit
+
+    vendor, notes = Lasting(), {}
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(agent, "_awaited", crash)
+        BackendDevice("q", vendor).run(command(0))
+    for path, text in notes.items():  # A real crash cleans nothing up.
+        path.write_text(text)
+    vendor.is_reachable = False
+    with pytest.raises(ConnectionError):
+        BackendDevice("q", vendor).run(command(1))
+    vendor.is_reachable = True
+    assert BackendDevice("q", vendor).run(command(1)).shots == ["01"] * SHOTS
+    assert [each.state for each in vendor.jobs] == [JobStatus.CANCELLED, JobStatus.DONE]
+    assert not list(tmp_path.glob("*/*/*"))

@@ -55,6 +55,8 @@ type device struct {
 	status atomic.Pointer[status]
 	// unwell is why the latest check failed, if it did.
 	unwell atomic.Pointer[error]
+	// unwellAtStart is that as of the agent's start, until the first poll. Only the agent's thread uses it.
+	unwellAtStart *error
 	// kept says why the device is not free, while an abandoned command does not stop.
 	kept atomic.Pointer[error]
 	// downForHealth says that no operator took it down. Only the agent's thread uses it.
@@ -136,6 +138,12 @@ func (d *driver) Target(device int) *reprisev1.DeviceTarget {
 	return d.devices[device].status.Load().target
 }
 
+func (d *driver) StartsDown(device int) bool {
+	dev := d.devices[device]
+	dev.unwellAtStart = dev.unwell.Load()
+	return dev.unwellAtStart != nil
+}
+
 func (d *driver) Start(now model.Time, command *agent.Command) {
 	dev := d.devices[command.Window.Device]
 	if user := dev.user.Load(); user != nil && user != command.Window {
@@ -158,7 +166,7 @@ func (d *driver) endWait(now model.Time, dev *device) {
 
 func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 	for i, dev := range d.devices {
-		switch cause := cmp.Or(dev.kept.Load(), dev.unwell.Load()); {
+		switch cause := cmp.Or(dev.kept.Load(), dev.unwell.Load(), dev.unwellAtStart); {
 		case cause != nil && !d.IsDown(i):
 			d.Fail(agent.Outage{At: now, Devices: []int{i}, Reason: reprisev1.Reason_REASON_DEVICE_CRASH, Detail: fmt.Sprintf("%.200s", *cause)}, 0)
 			dev.downForHealth = true
@@ -166,6 +174,7 @@ func (d *driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 			d.Restore([]int{i})
 			dev.downForHealth = false
 		}
+		dev.unwellAtStart = nil
 		if user := dev.user.Load(); user == nil || user == dev.queued || d.IsDown(i) {
 			d.endWait(now, dev)
 		}

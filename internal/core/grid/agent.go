@@ -205,6 +205,7 @@ func (g *Grid) fromAgent(in *input) reprisev1.Reason {
 	case *journalpb.Control_DevicesDown:
 		return g.devicesDown(in.ordinal, a, kind.DevicesDown)
 	case *journalpb.Control_DevicesUp:
+		g.takeGates(a, kind.DevicesUp.Described)
 		devices, reason := g.ownDevices(a, kind.DevicesUp.Devices)
 		for _, d := range devices {
 			g.bringUp(d)
@@ -222,6 +223,7 @@ func (g *Grid) fromAgent(in *input) reprisev1.Reason {
 func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reason {
 	node := model.SourceNode(in.source)
 	slices.SortFunc(start.Devices, func(a, b *reprisev1.Device) int { return strings.Compare(a.Name, b.Name) })
+	slices.Sort(start.Down)
 	if reason := g.checkStart(node, start); reason != accepted {
 		return reason
 	} else if !g.grantsClaim(in.source, start) {
@@ -256,8 +258,9 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 
 	g.offerAgain(start.Devices)
 	for _, d := range a.devices {
-		d.retired = true
-		g.bringUp(d)
+		if d.retired = true; !startsDown(start, d) || !slices.ContainsFunc(d.down, g.isCrash) {
+			g.bringUp(d)
+		}
 	}
 	a.devices = nil
 	for _, offered := range start.Devices {
@@ -267,12 +270,44 @@ func (g *Grid) startAgent(in *input, start *journalpb.AgentStart) reprisev1.Reas
 			g.addDevice(d)
 		}
 		d.agent, d.domain, d.size, d.retired = a, offered.Domain, offered.Size, false
-		d.gates = slices.Sorted(slices.Values(offered.Gates))
+		if len(offered.Gates) > 0 || !startsDown(start, d) {
+			d.gates = slices.Sorted(slices.Values(offered.Gates))
+		}
 		a.devices = append(a.devices, d)
 		g.applyClosures(d)
 	}
 	g.followDevices(a)
 	return accepted
+}
+
+// keeps reports whether a start offers a device again.
+func keeps(start *journalpb.AgentStart, d *device) bool {
+	i, found := slices.BinarySearchFunc(start.Devices, d.name, func(offered *reprisev1.Device, name string) int {
+		return strings.Compare(offered.Name, name)
+	})
+	return found && start.Devices[i].Domain == d.domain
+}
+
+func startsDown(start *journalpb.AgentStart, d *device) bool {
+	_, listed := slices.BinarySearch(start.Down, d.name)
+	return listed && keeps(start, d)
+}
+
+func (g *Grid) isCrash(id uint64) bool {
+	f, known := g.faults.Get(id)
+	return known && f.info.Reason == reprisev1.Reason_REASON_DEVICE_CRASH
+}
+
+// takeGates is for devices that could not state theirs at their agent's start.
+func (g *Grid) takeGates(a *agent, described []*reprisev1.Device) {
+	for _, each := range described {
+		if d := g.device(each.Name); d != nil && d.agent == a && namesFit(each.Gates) {
+			d.gates = slices.Sorted(slices.Values(each.Gates))
+		}
+	}
+	if len(described) > 0 {
+		g.followDevices(a)
+	}
 }
 
 func (g *Grid) checkStart(node model.NodeID, start *journalpb.AgentStart) reprisev1.Reason {
@@ -305,13 +340,9 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart,
 	var lost []*reservation
 	var names []string
 	for _, d := range a.devices {
-		i, kept := slices.BinarySearchFunc(start.Devices, d.name, func(offered *reprisev1.Device, name string) int {
-			return strings.Compare(offered.Name, name)
-		})
-		kept = kept && start.Devices[i].Domain == d.domain
 		var more []*reservation
 		switch {
-		case !kept:
+		case !keeps(start, d):
 			more = g.beginOutage(d, &outage{fault: in.ordinal, until: never, over: true})
 		case a.incarnation != in.source && !d.handedOver():
 			more = d.appendStarting(nil, 0, g.mayHaveRun(d))

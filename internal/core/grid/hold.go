@@ -138,6 +138,11 @@ func (g *Grid) drainAgent(drain *journalpb.AgentDrain) {
 	g.touchAgent(a)
 }
 
+// drains reports whether an incarnation starts no command, and has yet to hand over.
+func (g *Grid) drains(a *agent) bool {
+	return a.drain != nil && g.Rules().SparesDrainingAgents() && g.holding(a) == reprisev1.Holding_STATE_DRAINING
+}
+
 // isDone reports whether an incarnation has left, or must have let go of its devices for want of a lease.
 func (g *Grid) isDone(a *agent) bool {
 	return a.gone() || a.leftBy != 0 || a.quietAt != 0 && model.LeaseEnd(a.quietAt)+model.LongRunOn <= g.now()

@@ -55,7 +55,7 @@ func (g *Grid) serveQueue() {
 
 func (g *Grid) findOpenings(d *device) {
 	d.openings = openings{}
-	if len(d.lines) > 0 && g.comesFree(d) && !g.dodged(d) && (d.offered == nil || d.offerStands <= g.now()) {
+	if len(d.lines) > 0 && g.comesFree(d) && !g.dodged(d) && !g.drains(d.agent) && (d.offered == nil || d.offerStands <= g.now()) {
 		d.openings = openings{g.firstHole(d, &d.open), g.firstHole(d, &d.calendar)}
 	}
 }

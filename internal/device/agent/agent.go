@@ -77,6 +77,10 @@ type Agent struct {
 	// departure is set once it has been asked to leave, and drain is the grid's wish for that, if any.
 	departure *departure
 	drain     *journalpb.AgentDrain
+	// startedDown says that some device did.
+	startedDown bool
+	// named is the incarnation that the latest schedule names.
+	named uint64
 	// claimed says that the grid had answered just before its start.
 	claimed bool
 	// polled is the latest Progress.Through.
@@ -118,22 +122,26 @@ type Start struct {
 // New starts it.
 func (s Start) New(env actor.Env, topology *journalpb.Topology, driver Driver) *Agent {
 	a := &Agent{
-		env: env, driver: driver, tracer: s.Trace, claimed: s.Turn.Claim != nil, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
+		env: env, driver: driver, tracer: s.Trace, claimed: s.Turn.Claim != nil && !s.Turn.Unanswered, cursor: replies.NewCursor(env), started: env.Uptime(), watchedAt: env.Uptime(),
 		outbox: newOutbox(env, producer.New(env, topology), model.SourceOf(env.Self().Node, env.Rand().Uint32())),
 		byName: map[string]*device{}, windows: map[windowID]*window{}, pool: pool{byJob: map[model.JobID]int{}},
 	}
 	a.versions.Base = a.outbox.source // A change that was meant for an earlier incarnation may have been replaced there.
 	a.listener, _ = driver.(Listener)
 	provider, devices := driver.Describe()
+	var down []string
 	for i, description := range devices {
 		d := newDevice(i, description.GetName())
 		if describer, describes := driver.(Describer); describes {
 			devices[i] = proto.CloneOf(description)
 			devices[i].Gates = gatesOf(describer.Target(i))
 		}
+		if examiner, examines := driver.(Examiner); examines && examiner.StartsDown(i) {
+			d.startedDown, a.startedDown, down = true, true, append(down, d.name)
+		}
 		a.devices, a.byName[d.name] = append(a.devices, d), d
 	}
-	start := &journalpb.AgentStart{Provider: provider, Devices: devices, Claim: s.Turn.Claim}
+	start := &journalpb.AgentStart{Provider: provider, Devices: devices, Down: down, Claim: s.Turn.Claim}
 	if s.Trace != nil {
 		start.Predecessor = s.Trace.Left()
 	}
@@ -226,8 +234,8 @@ func (a *Agent) Flush() {
 	if a.stopped {
 		return
 	}
-	// Until the first schedule, the clock may be far out, and the driver must not see it.
-	if a.due && a.epoch != 0 && !a.departure.finished() {
+	// Until the first schedule, the clock may be far out, and the driver must not see it. Only its own schedule says which failures are news.
+	if a.due && a.epoch != 0 && (a.inCharge || !a.startedDown) && !a.departure.finished() {
 		a.due = false
 		a.confirm()
 		if a.runDevices(); a.due { // A command has ended, and the next is there.

@@ -17,6 +17,8 @@ type device struct {
 	name  string
 	// failed is the driver's word, and listedDown the grid's.
 	failed, listedDown bool
+	// startedDown says that it has not worked since the agent's start, whose gates for it may be missing.
+	startedDown bool
 	// reported is the Seq of the latest control input about this device.
 	reported uint64
 

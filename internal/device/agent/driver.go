@@ -72,6 +72,12 @@ type Describer interface {
 	Target(device int) *reprisev1.DeviceTarget
 }
 
+// Examiner is for a Driver whose devices may not work when it is made.
+type Examiner interface {
+	// StartsDown is called once for each device. The first poll reports any such device down.
+	StartsDown(device int) bool
+}
+
 // Reporter takes a driver's news. It is valid only during Poll, and copies payloads.
 type Reporter interface {
 	// Result reports what a free-running device produced. It returns the window

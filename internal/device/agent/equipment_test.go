@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -99,4 +100,26 @@ func TestACommandThatWasBegunWithAnotherIsNotStartedAgain(t *testing.T) {
 	w.runTo(3 * time.Second)
 	w.checkStarted("1:1")
 	w.checkJournal("1:1 1:2 1:closed")
+}
+
+func (d *scriptedDriver) StartsDown(device int) bool { return d.sick && device == 0 }
+
+func (d *scriptedDriver) Target(int) *reprisev1.DeviceTarget { return d.target }
+
+func TestADeviceThatStartsDownStaysSoUntilItWorksAndIsThenDescribed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.node.Kill()
+	w.takeDown(deviceNames[0])
+	w.driver.sick, w.controls = true, nil
+	w.driver.news = append(w.driver.news, func(r agent.Reporter) { r.Down(0, []int{0}, reprisev1.Reason_REASON_DEVICE_CRASH, "") })
+	w.node.Start()
+	if w.runTo(time.Second); len(w.controls) != 1 || !slices.Equal(w.controls[0].GetAgentStart().GetDown(), deviceNames[:1]) {
+		t.Fatalf("it said %v", w.controls)
+	}
+	w.driver.target = &reprisev1.DeviceTarget{Instructions: []*reprisev1.NativeInstruction{{Name: "h"}}}
+	w.tell(func(r agent.Reporter) { r.Up([]int{0}) })
+	w.runTo(2 * time.Second)
+	if described := w.controls[len(w.controls)-1].GetDevicesUp().GetDescribed(); len(described) != 1 || !slices.Equal(described[0].Gates, []string{"h"}) {
+		t.Errorf("it said %v", w.controls)
+	}
 }

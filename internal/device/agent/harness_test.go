@@ -231,6 +231,8 @@ type scriptedDriver struct {
 	t        testing.TB
 	open     [2]*agent.Window
 	outstays [2]*agent.Window
+	sick     bool
+	target   *reprisev1.DeviceTarget
 	running  []runningCommand
 	news     []func(agent.Reporter)
 

@@ -105,6 +105,8 @@ func (r reporter) Outage(o Outage) {
 			w.cutShort(o.At)
 		}
 	}
+	// A second fault would revoke the windows that wait for the first one's end.
+	changed = slices.DeleteFunc(changed, func(d *device) bool { return d.startedDown && d.listedDown })
 	if o.Until != 0 || o.ForGood { // that is news even of a device that was down
 		changed = changed[:0]
 		for _, index := range o.Devices {
@@ -131,9 +133,14 @@ func (a *Agent) setFailed(devices []int, failed bool) (changed []*device) {
 }
 
 func (a *Agent) reportUp(devices []*device) {
-	a.report(devices, &journalpb.Control{Kind: &journalpb.Control_DevicesUp{
-		DevicesUp: &journalpb.DevicesUp{Devices: names(devices)},
-	}})
+	up := &journalpb.DevicesUp{Devices: names(devices)}
+	for _, d := range devices {
+		if describer, describes := a.driver.(Describer); describes && d.startedDown {
+			up.Described = append(up.Described, &reprisev1.Device{Name: d.name, Gates: gatesOf(describer.Target(d.index))})
+		}
+		d.startedDown = false
+	}
+	a.report(devices, &journalpb.Control{Kind: &journalpb.Control_DevicesUp{DevicesUp: up}})
 }
 
 // report journals news about some devices, which do not run until the grid has applied it.

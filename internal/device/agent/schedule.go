@@ -47,7 +47,7 @@ func (a *Agent) updateSchedule(update *meshpb.ScheduleUpdate) {
 		a.wokeAt, a.due = 0, true
 	}
 	if saved, ok := a.outbox.startSaved(); ok && !a.inCharge && epoch > saved {
-		a.stop(ErrSuperseded)
+		a.stop(&Refused{Holder: a.named})
 	}
 }
 
@@ -69,7 +69,8 @@ func (a *Agent) forgetClosed() {
 
 // updateStanding takes in who is in charge, and which devices the grid holds to be down.
 func (a *Agent) updateStanding(schedule *journalpb.Schedule) {
-	mine := schedule.GetIncarnation() == a.outbox.source
+	a.named = schedule.GetIncarnation()
+	mine := a.named == a.outbox.source
 	switch {
 	case !mine && a.inCharge:
 		a.displace()
@@ -92,7 +93,7 @@ func (a *Agent) updateStanding(schedule *journalpb.Schedule) {
 		if d := a.byName[name]; d != nil {
 			d.listedDown = true
 			// The grid took silence for a failure.
-			if !d.failed && a.settled(d) {
+			if !d.failed && !d.startedDown && a.settled(d) {
 				working = append(working, d)
 			}
 		}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -17,7 +18,7 @@ import (
 // An agent's process is a [Standby] and an [Agent] in turn. Each ends by failing its node, with a cause that says what comes next.
 
 const (
-	// A process that insists goes ahead if no grid answers for answerPatience, or the holder has not been heard for aliveWithin.
+	// A process that insists makes a claim if no grid answers for answerPatience, and evicts a holder that has not been heard for aliveWithin.
 	answerPatience, aliveWithin = 1500 * time.Millisecond, time.Second
 	// refusalPatience outlasts what only looks like a refusal: a grid that is catching up, or terms that are on their way.
 	refusalPatience = 5 * time.Second
@@ -50,12 +51,25 @@ func (d *Displaced) Error() string {
 // Is implements errors.Is.
 func (d *Displaced) Is(target error) bool { return target == ErrSuperseded && !d.HandedOver }
 
+// Refused ends an Agent that has never been in charge. It is ErrSuperseded.
+type Refused struct {
+	// Holder is the incarnation that the grid names instead, or 0.
+	Holder uint64
+}
+
+func (*Refused) Error() string { return ErrSuperseded.Error() }
+
+// Is implements errors.Is.
+func (*Refused) Is(target error) bool { return target == ErrSuperseded }
+
 // Turn ends a Standby whose process is to start an Agent.
 type Turn struct {
 	// Claim is nil if that is to evict whoever has the devices.
 	Claim *journalpb.Claim
 	// TakesTerms says that the grid is known to.
 	TakesTerms bool
+	// Unanswered says that no grid has said that the devices are free, so the claim may well fail.
+	Unanswered bool
 }
 
 func (*Turn) Error() string { return "it is this standby's turn" }
@@ -71,21 +85,32 @@ type Candidate struct {
 	Ended uint64
 	// Was is how its last time in charge ended, or nil.
 	Was *Displaced
+	// named is the holder of which its last refusal told it.
+	named *uint64
 	// refusals counts its claims in a row that have failed.
 	refusals int
 }
 
 // GoesOnAfter takes the cause with which a turn's Agent has ended, and reports whether the process is to stand by again.
 func (c *Candidate) GoesOnAfter(turn *Turn, cause error) bool {
-	// More refusals show that it has not merely lost a race.
+	// More refusals of a claim to devices that stay free show that the start itself is at fault.
 	const mostRefusals = 3
+	refused, wasRefused := errors.AsType[*Refused](cause)
+	if wasRefused && turn.Unanswered {
+		c.named = &refused.Holder
+		return refused.Holder != 0 || turn.Claim.Incarnation != 0 // or else nobody was in its way
+	}
 	c.Insists, c.Ended = false, 0
 	if displaced, wasInCharge := errors.AsType[*Displaced](cause); wasInCharge {
 		c.Was, c.refusals = displaced, 0
 		return displaced.MayStandBy
+	} else if !wasRefused || turn.Claim == nil {
+		return false
 	}
-	c.refusals++
-	return turn.Claim != nil && errors.Is(cause, ErrSuperseded) && c.refusals < mostRefusals
+	if c.refusals++; refused.Holder != turn.Claim.Incarnation { // It has merely lost a race.
+		c.refusals = 0
+	}
+	return c.refusals < mostRefusals
 }
 
 // lacks names one of those devices that it would not offer, if any.
@@ -155,7 +180,8 @@ func (s *Standby) end(cause error) {
 func (s *Standby) ask() {
 	waited, c := s.env.Uptime()-s.started, s.candidate
 	if c.Insists && s.answers == 0 && waited >= answerPatience {
-		s.end(new(Turn))
+		// A follower may still pass that on, and the grid grants it only if the devices are free.
+		s.end(&Turn{Claim: &journalpb.Claim{Incarnation: *cmp.Or(c.named, &c.Ended)}, Unanswered: true})
 		return
 	}
 	ask := &meshpb.StandBy{Standby: &reprisev1.Standby{Machine: c.Machine, Release: c.Release}, Demands: s.demands}

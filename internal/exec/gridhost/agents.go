@@ -40,6 +40,8 @@ type agentWatch struct {
 	addr    actor.Addr
 	expires time.Duration
 	silent  int
+	// drain is the one whose time silent counts toward.
+	drain *journalpb.AgentDrain
 	// changes are the latest updates, which together lead from the Since of the first to now.
 	changes []*meshpb.ScheduleUpdate
 	// changed is the epoch from which the schedule is known to have stayed the same.
@@ -140,6 +142,10 @@ func (h *Host) reportSilentAgents() {
 		if a.silent++; !counting || len(agent.Up)+len(agent.Kept) == 0 && !h.hasLease(agent) {
 			a.silent = 0
 		}
+		if agent.Drain != a.drain && agent.State == reprisev1.Holding_STATE_HANDED_OVER { // A new limit counts from when it is set.
+			a.silent = 0
+		}
+		a.drain = agent.Drain
 		if a.silent > askTicks && agent.State != reprisev1.Holding_STATE_HANDED_OVER {
 			h.askOthers(agent.Node)
 		}

@@ -1763,7 +1763,9 @@ type AgentStart struct {
 	// Since semantics 6, like the next.
 	Terms *Terms `protobuf:"bytes,200,opt,name=terms,proto3" json:"terms,omitempty"`
 	// Set by a standby.
-	Claim         *Claim `protobuf:"bytes,201,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Claim `protobuf:"bytes,201,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Devices that do not work yet. One that has crashed stays down. Since semantics 7.
+	Down          []string `protobuf:"bytes,202,rep,name=down,proto3" json:"down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1829,6 +1831,13 @@ func (x *AgentStart) GetTerms() *Terms {
 func (x *AgentStart) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
+	}
+	return nil
+}
+
+func (x *AgentStart) GetDown() []string {
+	if x != nil {
+		return x.Down
 	}
 	return nil
 }
@@ -2019,8 +2028,10 @@ func (x *DevicesDown) GetAt() int64 {
 }
 
 type DevicesUp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Devices       []string               `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Devices []string               `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	// The names and gates of those that have been described since the start, which could not. Since semantics 7.
+	Described     []*reprisev1.Device `protobuf:"bytes,2,rep,name=described,proto3" json:"described,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2069,13 @@ func (*DevicesUp) Descriptor() ([]byte, []int) {
 func (x *DevicesUp) GetDevices() []string {
 	if x != nil {
 		return x.Devices
+	}
+	return nil
+}
+
+func (x *DevicesUp) GetDescribed() []*reprisev1.Device {
+	if x != nil {
+		return x.Described
 	}
 	return nil
 }
@@ -3177,14 +3195,15 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x0fcollected_epoch\x18\x04 \x01(\x04R\x0ecollectedEpoch\"-\n" +
 	"\x05Share\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04with\x18\x02 \x03(\tR\x04with\"\xf9\x01\n" +
+	"\x04with\x18\x02 \x03(\tR\x04with\"\x8e\x02\n" +
 	"\n" +
 	"AgentStart\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12,\n" +
 	"\adevices\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\adevices\x12=\n" +
 	"\vpredecessor\x18\x03 \x01(\v2\x1b.reprise.journal.v1.StartedR\vpredecessor\x120\n" +
 	"\x05terms\x18\xc8\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\x120\n" +
-	"\x05claim\x18\xc9\x01 \x01(\v2\x19.reprise.journal.v1.ClaimR\x05claim\"P\n" +
+	"\x05claim\x18\xc9\x01 \x01(\v2\x19.reprise.journal.v1.ClaimR\x05claim\x12\x13\n" +
+	"\x04down\x18\xca\x01 \x03(\tR\x04down\"P\n" +
 	"\aStarted\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
 	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\"%\n" +
@@ -3196,9 +3215,10 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x19\n" +
 	"\bfor_good\x18\x05 \x01(\bR\aforGood\x12\x0e\n" +
-	"\x02at\x18\x06 \x01(\x03R\x02at\"%\n" +
+	"\x02at\x18\x06 \x01(\x03R\x02at\"W\n" +
 	"\tDevicesUp\x12\x18\n" +
-	"\adevices\x18\x01 \x03(\tR\adevices\"\xfb\x01\n" +
+	"\adevices\x18\x01 \x03(\tR\adevices\x120\n" +
+	"\tdescribed\x18\x02 \x03(\v2\x12.reprise.v1.DeviceR\tdescribed\"\xfb\x01\n" +
 	"\n" +
 	"Divergence\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -3380,18 +3400,19 @@ var file_reprise_journal_v1_control_proto_depIdxs = []int32{
 	44, // 40: reprise.journal.v1.AgentStart.terms:type_name -> reprise.journal.v1.Terms
 	45, // 41: reprise.journal.v1.AgentStart.claim:type_name -> reprise.journal.v1.Claim
 	46, // 42: reprise.journal.v1.DevicesDown.reason:type_name -> reprise.v1.Reason
-	23, // 43: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
-	0,  // 44: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
-	25, // 45: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
-	24, // 46: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
-	27, // 47: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
-	47, // 48: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
-	46, // 49: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	43, // 43: reprise.journal.v1.DevicesUp.described:type_name -> reprise.v1.Device
+	23, // 44: reprise.journal.v1.Divergence.sends:type_name -> reprise.journal.v1.WrongSend
+	0,  // 45: reprise.journal.v1.WrongSend.kind:type_name -> reprise.journal.v1.WrongSend.Kind
+	25, // 46: reprise.journal.v1.Token.login:type_name -> reprise.journal.v1.Login
+	24, // 47: reprise.journal.v1.LoginStep.token:type_name -> reprise.journal.v1.Token
+	27, // 48: reprise.journal.v1.LoginStep.person:type_name -> reprise.journal.v1.Person
+	47, // 49: reprise.journal.v1.Loan.Outcome.domain:type_name -> reprise.v1.Domain
+	46, // 50: reprise.journal.v1.Loan.Outcome.failure:type_name -> reprise.v1.Reason
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_control_proto_init() }

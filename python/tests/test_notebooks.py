@@ -185,6 +185,13 @@ def test_what_a_step_prints_is_captured_in_a_resume_too(run_cells, scripts, clie
     assert shown(client.job(first.job))[-1] == [repr("found\n")]
 
 
+def test_so_is_what_it_displays(run_cells, scripts, client):
+    step = "@reprise.step\ndef shows(): display(1)"
+    first = run_cells(PRELUDE, step, "%%capture kept\nshows()", "reprise.now(); crash()", "len(kept.outputs)")
+    assert scripts.resume(first.job).state == "succeeded"
+    assert shown(client.job(first.job))[-1] == ["1"]
+
+
 def test_a_runner_keeps_the_copy_beside_other_files_for_those_who_may_read_the_job(book, client, cluster):
     path = book(
         "import reprise\ndef twice(x): return 2 * x", "open('a.txt', 'w').write('x')", "reprise.map(twice, [1, 2])"

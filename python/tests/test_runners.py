@@ -522,6 +522,28 @@ def test_a_helpers_call_counts_in_full_and_only_if_it_had_the_scripts_files(grid
     assert job.output().splitlines()[0] == f"[True, True] [True, {scale == 'differs'}]"
 
 
+SCRATCHING = """
+import ctypes, glob, time, reprise
+
+def part(n):
+    libc = ctypes.CDLL(None)
+    while n == 0 and libc.access(b"GO", 0):
+        time.sleep(0.05)
+    libc.close(libc.creat(b"/tmp/part-%d" % n, 0o600))
+
+reprise.map(part, range(2), shares=2)
+reprise.set_result(sorted(glob.glob("/tmp/part-*")))
+"""
+
+
+def test_a_helpers_call_that_leaves_scratch_files_runs_again(grid, submit):
+    shown = grid.folder.parent / "go scratch"
+    job = submit(SCRATCHING.replace("GO", str(shown)))
+    helper_of(grid, job).wait(PATIENCE_S)
+    shown.touch()
+    assert job.result(PATIENCE_S) == ["/tmp/part-0", "/tmp/part-1"]
+
+
 def test_a_map_outside_a_sandbox_gets_no_helpers_unasked(grid, runner, tmp_path):
     (tmp_path / "alone.py").write_text("import reprise\nprint(reprise.map(abs, [-1, -2]))")
     done = subprocess.run([grid.binary, "run", "alone.py"], cwd=tmp_path, env=grid.environment, capture_output=True)

@@ -74,6 +74,13 @@ def test_a_step_runs_again_only_for_a_stop_and_still_gives_its_recorded_result(s
         assert shown.count("runs again, for the debugger") == min(computed, 1)
 
 
+def test_what_such_a_step_stores_gives_way_to_what_it_stored_in_the_job(scripts, debug):
+    ran = scripts.run("found = {}\n@reprise.step\ndef fit():\n    found['x'] = os.urandom(8)\nfit()\nprint(found)")
+    stops = "--at-line", PRELUDE_LINES + 4, "--at-line", PRELUDE_LINES + 6
+    said, _, shown = debug(ran.job, "c\np found\nc\n", *stops)
+    assert said == ran.lines, shown
+
+
 def test_a_line_of_a_package_stops_within_a_step(scripts, debug):
     ran = scripts.run("import colorsys\n@reprise.step\ndef hue(): return colorsys.rgb_to_hsv(0.25, 0, 0)\nprint(hue())")
     line = colorsys.rgb_to_hsv.__code__.co_firstlineno + 1

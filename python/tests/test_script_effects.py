@@ -279,3 +279,61 @@ main(os.getpid()), client.devices(), crash()
 @pytest.mark.parametrize("tag", ["None", pytest.param("RUN", marks=pytest.mark.known_bug("as RUN differs"))])
 def test_a_step_that_tells_a_name_which_does_not_repeat_is_skipped(scripts, tag):
     assert len(scripts.to_the_end(NAMED.replace("TAG", tag))) == 2
+
+
+@pytest.mark.parametrize("writes", ["(scratch / 'part').write_text('7')", "os.system(f'echo 7 > {scratch}/part')"])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_step_is_skipped_only_while_its_files_in_other_folders_are_there(scripts, tmp_path, writes, is_lost):
+    (scratch := tmp_path / "scratch").mkdir()
+    first = scripts.run(f"""
+        scratch = pathlib.Path({str(scratch)!r})
+        @reprise.step
+        def make(): return {writes}, os.urandom(4)
+        print(reprise.step(lambda: make())(), (scratch / "part").read_text().strip())
+        client.devices(), crash()
+    """)
+    if is_lost:
+        (scratch / "part").unlink()
+    last = scripts.resume(first.job)
+    assert (last.state, last.lines, "runs again" in last.stderr) == ("succeeded", first.lines, is_lost)
+
+
+def test_a_helpers_call_is_not_used_if_it_found_out_something_else_about_a_file(scripts):
+    run = scripts.run("""
+        from reprise._script import host, outside
+        host.SETTING["helps"] = True
+        outside.install()
+        def adding(ask, **options):
+            with open("table", "a", **options) as file: ask(file)
+        for call in (
+            lambda: adding(lambda file: file.write("row")),
+            lambda: adding(lambda file: file.tell()),
+            lambda: adding(lambda file: os.fstat(file.fileno())),
+            lambda: adding(lambda file: file.write("row"), encoding="utf-8-sig"),
+            lambda: pathlib.Path("table").unlink(missing_ok=True),
+        ):
+            pathlib.Path("table").unlink(missing_ok=True)
+            with outside.watched() as used: call()
+            pathlib.Path("table").write_text("an earlier call's")
+            print(outside.difference(used) or "used")
+    """)
+    assert run.lines == ["used", *["path table"] * 4], run.stderr
+
+
+def test_what_a_step_prints_logs_or_warns_of_is_kept_in_memory_in_a_resume_too(scripts):
+    first, last = scripts.to_the_end("""
+        import contextlib, io, logging, warnings
+        class Lines:
+            def __init__(self): self.lines = []
+            def write(self, text): self.lines.append(text)
+            def flush(self): pass
+        says = reprise.step(lambda: print("said"))
+        with contextlib.redirect_stdout(Lines()) as own: says()
+        with contextlib.redirect_stdout(io.TextIOWrapper(io.BytesIO())) as wrapped: says()
+        logging.root.addHandler(logging.StreamHandler(logged := io.StringIO()))
+        reprise.step(lambda: logging.error("logged"))()
+        with warnings.catch_warnings(record=True) as caught: reprise.step(lambda: warnings.warn("warned"))()
+        print(own.lines, wrapped.buffer.getvalue(), logged.getvalue().strip(), len(caught))
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines == [r"['said', '\n'] b'said\n' logged 1"]

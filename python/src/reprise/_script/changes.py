@@ -140,6 +140,21 @@ class Holdings:
                 if _get(before, key) is not value:
                     yield number, key, value
 
+    def _undo(self, changes: list[Change]) -> list[Change] | None:
+        """Returns the changes that take this back, or None if it cannot be done."""
+        if not all(_can_undo(self._holders[n], self._copies[n]) for n in {n for n, _, _ in changes}):
+            return None
+        return _put(self._holders, [(n, key, _get(self._copies[n], key)) for n, key, _ in reversed(changes)])
+
+    def replace(self, saved: str, parts: dict[str, str]) -> bool:
+        """Puts another call's changes in place of this one's, if that leaves the reach with those parts."""
+        with suppress(ValueError):  # It has deleted a closure's variable.
+            if (undone := self._undo(list(self._changes()))) is not None:
+                if repeat(self._reach, saved, parts) if saved else self._reach.again().parts == parts:
+                    return True
+                _put(self._holders, undone)
+        return False
+
     def since(self, last: Reach, earlier: set[int]) -> str:
         """Returns "" unless all that has changed is new, plain data, which a copy can stand for.
 
@@ -147,10 +162,9 @@ class Holdings:
         """
         with suppress(ValueError):  # It has deleted a closure's variable.
             changes = list(self._changes())
-            if not all(_can_undo(self._holders[n], self._copies[n]) for n in {n for n, _, _ in changes}):
-                return ""
             if _are_new_data(changes, earlier | last.shared) and len(data := pickle.dumps(changes)) <= _MAX_BYTES:
-                undone = _put(self._holders, [(n, key, _get(self._copies[n], key)) for n, key, _ in reversed(changes)])
+                if (undone := self._undo(changes)) is None:
+                    return ""
                 are_all = self._reach.again().parts == self._reach.parts
                 _put(self._holders, undone)
                 return base64.b64encode(data).decode() * are_all

@@ -44,11 +44,11 @@ def _names(path: str) -> list[str]:
     """Returns a file's names from the script's folders, or else its whole path, if it is the researcher's."""
     names, real = [*_names_within(path)], os.path.realpath(path)
     if not names and not any(is_within(real, os.path.realpath(home)) for home in contents.homes if home != "/"):
-        names = [real] * (_is_data(path) and _is_data(real))
+        names = [real] * (is_data(path) and is_data(real))
     return [each.encode(errors="replace").decode() for each in names]
 
 
-def _is_data(path: str) -> bool:
+def is_data(path: str) -> bool:
     """Is false for what the system, Python, a package or a library's settings have outside the script's folders."""
     if _SYSTEMS.match(path) or not host.is_own(path) or not contents.homes:
         return False
@@ -120,8 +120,8 @@ def hear(but: str = "") -> None:
     with unwatched():
         for path in _own.take():
             with suppress(OSError, ValueError, RuntimeError):
-                is_data = path not in _extended and not path.endswith(".py")
-                if _is_wanted and is_data and not (but and os.path.realpath(path) == but):
+                is_unmoved = path not in _extended and not path.endswith(".py")
+                if _is_wanted and is_unmoved and not (but and os.path.realpath(path) == but):
                     _opens(path, os.O_RDONLY)
 
 

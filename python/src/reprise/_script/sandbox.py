@@ -13,7 +13,7 @@ from typing import IO, cast
 from . import contents, host
 
 # As temporary in internal/script/process.
-_SCRATCH = ("/tmp", "/dev/shm")
+SCRATCH = ("/tmp", "/dev/shm")
 
 
 @lru_cache(1 << 16)
@@ -22,7 +22,7 @@ def _content(path: Path, *_version: int) -> str:
         return hashlib.file_digest(file, "sha256").hexdigest()
 
 
-def _within(top: Path, *, hidden: bool) -> Iterator[tuple[str, str]]:
+def paths_within(top: Path, *, hidden: bool) -> Iterator[Path]:
     device = top.stat().st_dev
     for folder, folders, names in os.walk(top):
         folders[:] = [
@@ -30,15 +30,19 @@ def _within(top: Path, *, hidden: bool) -> Iterator[tuple[str, str]]:
             for each in folders
             if each != "__pycache__" and (hidden or each[0] != ".") and Path(folder, each).lstat().st_dev == device
         ]
-        for path in (Path(folder, each) for each in names):
-            with suppress(OSError):
-                if stat.S_ISREG((it := path.lstat()).st_mode):
-                    yield str(path.relative_to(top)), _content(path, it.st_ino, it.st_size, it.st_ctime_ns)
+        yield from (Path(folder, each) for each in (*folders, *names))
+
+
+def _within(top: Path, *, hidden: bool) -> Iterator[tuple[str, str]]:
+    for path in paths_within(top, hidden=hidden):
+        with suppress(OSError):
+            if stat.S_ISREG((it := path.lstat()).st_mode):
+                yield str(path.relative_to(top)), _content(path, it.st_ino, it.st_size, it.st_ctime_ns)
 
 
 def files() -> str:
     """Hashes what compiled code can read. It leaves out hidden folders of /tmp, where libraries keep their caches."""
-    found = [sorted(_within(Path(each), hidden=each not in _SCRATCH)) for each in (contents.homes[0], *_SCRATCH)]
+    found = [sorted(_within(Path(each), hidden=each not in SCRATCH)) for each in (contents.homes[0], *SCRATCH)]
     return host.digest(ascii(found)).hex()
 
 

@@ -1,6 +1,7 @@
 """What a call may change without changing a hash of Reach. Traces can be compared only within one process."""
 
 import gc
+import io
 import operator
 import os
 import sys
@@ -22,7 +23,8 @@ _HOLDERS = (list, tuple, dict, set, frozenset, deque, SimpleNamespace, Namespace
 _SETTINGS: dict[str, Callable[[Any], object]] = {
     "os": lambda _: os.getcwd(),  # noqa: PTH109
     "sys": lambda _: (sys.getrecursionlimit(), id(sys.stdout), id(sys.stderr)),
-    "io": lambda io: [each.tell() for each in (sys.stdout, sys.stderr) if isinstance(each, io.StringIO)],
+    "io": lambda _: _captured(),
+    "warnings": lambda warnings: len(getattr(warnings._showwarnmsg_impl, "__self__", ())),
     "decimal": lambda decimal: (decimal.getcontext().prec, decimal.getcontext().rounding),
     "logging": lambda logging: (logging.root.level, logging.root.handlers),
     "numpy": lambda numpy: (numpy.get_printoptions(), numpy.geterr()),
@@ -31,11 +33,27 @@ _SETTINGS: dict[str, Callable[[Any], object]] = {
     "matplotlib": lambda matplotlib: [each for each in dict.items(matplotlib.rcParams) if each[0] != "backend"],
     "matplotlib._pylab_helpers": lambda plots: [_drawn(each.canvas.figure) for each in plots.Gcf.figs.values()],
     "reprise._script.client": lambda client: [each._tag for each in client._bookings if not each._closed],
-    "reprise._script.notebook": lambda notebook: notebook.Shell.instance().display_pub.shown,
+    "reprise._script.notebook": lambda notebook: _shown(notebook.Shell.instance().display_pub),
 }
 _CALLED = {"io": "the captured output", "reprise._script.notebook": "what its cell shows"}
 # These are empty until their modules are loaded.
 _LISTS = ("matplotlib._pylab_helpers", "reprise._script.client")
+
+
+def _captured() -> object:
+    """Looks at what keeps printed or logged text in memory, such as a StringIO or an object of the script's."""
+    handlers = [each() for each in getattr(sys.modules.get("logging"), "_handlerList", ())]
+    sinks: list[Any] = [sys.stdout, sys.stderr, *(getattr(each, "stream", None) for each in handlers)]
+    sinks += [vars(each) for each in handlers if is_own_module(type(each).__module__)]
+    sinks = [each.buffer if isinstance(each, io.TextIOWrapper) else each for each in sinks]
+    sizes = [each.tell() for each in sinks if isinstance(each, io.StringIO | io.BytesIO) and not each.closed]
+    holders = tuple(each for each in sinks if is_holder(each.__class__))
+    return sizes, holders and Reach(None, holders).parts
+
+
+def _shown(publisher: Any) -> object:
+    """Under ``%%capture`` it is IPython's own."""
+    return len(publisher.outputs) if hasattr(publisher, "outputs") else publisher.shown
 
 
 def _drawn(figure: Any) -> object:

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"net/http"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,6 +30,13 @@ const (
 	// A stream gets this long at one node before another is asked too.
 	streamTime = time.Minute
 )
+
+// harmlessTwice has the methods that start no work. Only those are open to a script that may have made its requests in lost history.
+var harmlessTwice = strings.Fields(`
+	GetJob ListJobs WatchJobs Logs Replies ReadReplies ReadMetric GetSource GetScript ListCommands ListFaults
+	ListDevices DescribeDevice ListReservations GetCluster GetHorizon GetVersion WhoAmI
+	ListUsage ListNodeUsage ListShares TryShares ListTokens ReplayJob ExportJob ExportTelemetry Inspect Why Diff WhatIf
+	Cancel Share KeepFiles Checkpoint`)
 
 // outside answers what a script asks of the cluster beyond its own sessions.
 type outside struct {
@@ -90,13 +99,13 @@ func (o *outside) call(ctx context.Context, asked *request) ([]json.RawMessage, 
 	if asked.Name == downloadMethod {
 		return nil, o.download(ctx, asked)
 	}
-	if o.setBack && (asked.Name == "Submit" || asked.Name == "RetryArray") {
-		return nil, fmt.Errorf("a recovery or restore has set job %d back, so the job that it now submits may have run; "+
-			"if that may run again, use `reprise confirm %d --allow-repeats`", o.link.job, o.link.job)
-	}
 	method, found := reflect.TypeFor[client.API]().MethodByName(asked.Name)
 	if !found {
 		return nil, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("a script cannot call %s", asked.Name))
+	}
+	if o.setBack && !slices.Contains(harmlessTwice, asked.Name) {
+		return nil, fmt.Errorf("a recovery or restore has set job %d back, so what it now asks for (%s) may have run; "+
+			"if that may run again, use `reprise confirm %d --allow-repeats`", o.link.job, asked.Name, o.link.job)
 	}
 	field, _ := method.Type.In(1).Elem().FieldByName("Msg")
 	message := reflect.New(field.Type.Elem())

@@ -13,7 +13,7 @@ import pytest
 from cluster import PATIENCE_S, ROOT, Cluster, Runner, eventually
 from script_runs import printed
 from test_runners import another_runner
-from wheels import Index
+from wheels import Index, wheel
 
 import reprise
 
@@ -440,3 +440,19 @@ def test_a_runner_without_uv_only_checks_and_is_passed_over(submit, index, grid,
         assert "no uv" in failure and f"wanted (here: none), httpx<0.1 (here: {httpx.__version__})" in failure
         assert "no uv, so it installs no packages" in grid.cli("cluster")
         grid.cli("cluster", "drain", plain.name)
+
+
+@pytest.mark.parametrize(("version", "tag"), [("1.0", "1-py3-none-any"), ("1.0+cpu", "py3-none-any")])
+def test_a_resume_takes_its_own_wheel_though_the_index_has_gained_a_better_one(here, tmp_path, version, tag):
+    def add(version, tag):
+        name, body = wheel("gaining", version, files={f"{tag}.txt": ""})
+        (wheels / name.replace("py3-none-any", tag)).write_bytes(body)
+
+    (wheels := tmp_path / "wheels").mkdir()
+    add("1.0", "py3-none-any")
+    (tmp_path / "a.py").write_text(inline("gaining") + f"import os; os.path.exists('{wheels}.go') or os.abort()")
+    job = json.loads(here("run", "a.py", "--json", "--package-index", wheels).stdout)["job"]
+    add(version, tag), (tmp_path / "wheels.go").touch()
+    subprocess.run(["chmod", "-R", "u+w", tmp_path / "cache"], check=True), shutil.rmtree(tmp_path / "cache")
+    last = here("run", "--resume", job, "--in-place", "--package-index", wheels)
+    assert last.returncode == 0, last.stderr

@@ -53,6 +53,8 @@ type tool struct {
 	// scratch is its working folder, and downloads its cache.
 	scratch, downloads string
 	isOffline          bool
+	// wheels is a folder that stands for the index.
+	wheels string
 }
 
 func (t tool) write(name string, lines []string) error {
@@ -77,7 +79,7 @@ func (t tool) run(ctx context.Context, lines []string, watched string, args ...s
 	if t.isOffline {
 		command.Args = append(command.Args, "--no-index")
 	} else if filepath.IsAbs(t.index) {
-		command.Args = append(command.Args, "--no-index", "--find-links", t.index)
+		command.Args = append(command.Args, "--no-index", "--find-links", cmp.Or(t.wheels, t.index))
 	} else {
 		command.Env = append(command.Env, "UV_DEFAULT_INDEX="+t.index)
 	}
@@ -233,8 +235,7 @@ func (t tool) hash(ctx context.Context, pins []requirement, b base) error {
 func (t tool) install(ctx context.Context, lock Lock, folder string) error {
 	site := filepath.Join(folder, siteName)
 	t.downloads = filepath.Join(folder, "downloads")
-	_, err := t.run(ctx, lock, folder, "install", "--no-deps", "--require-hashes", "--link-mode=hardlink", "--target", site, "-r")
-	if err = cmp.Or(err, os.RemoveAll(t.downloads)); err != nil {
+	if err := cmp.Or(t.installLocked(ctx, lock, folder, site), os.RemoveAll(t.downloads)); err != nil {
 		return err
 	}
 	// A script cannot save bytecode there. Packages' own tests are two thirds of their code, and are left out.

@@ -217,12 +217,15 @@ func (g *Gateway) GetScript(ctx context.Context, r *connect.Request[reprisev1.Ge
 	}
 	session := g.debugger()
 	progress := func() *reprisev1.GetScriptResponse { return &reprisev1.GetScriptResponse{Progress: session.Progress()} }
-	if err := g.awaitLeft(ctx, job, func() error { return stream.Send(progress()) }); err != nil {
+	doubt, err := g.awaitLeft(ctx, job, func() error { return stream.Send(progress()) })
+	if err != nil {
 		return err
 	}
 	return runReplay(ctx, g, g.records.replays, stream, progress, func(ctx context.Context) (*reprisev1.GetScriptResponse, error) {
 		summary, err := session.Script(ctx, job)
-		g.addLeft(ctx, job, summary)
+		if err == nil {
+			err = g.addLeft(ctx, job, summary, doubt)
+		}
 		record.AddSources(summary, func(sha256 string, size int64) ([]byte, error) { return g.readSource(ctx, job.Id, sha256, size) })
 		return &reprisev1.GetScriptResponse{Script: summary}, err
 	})

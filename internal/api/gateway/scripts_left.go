@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,24 +28,26 @@ func mayHaveLeft(job *reprisev1.Job) bool {
 	return final(job) && job.State != reprisev1.JobState_JOB_STATE_SUCCEEDED && job.Spec.GetHosting() != nil && job.Spec.Hosting.Helps == 0
 }
 
-// isOnRunner says no if it cannot tell.
-func (g *Gateway) isOnRunner(ctx context.Context, job uint64) bool {
-	placed, _ := g.placements(ctx, 0)
-	return slices.ContainsFunc(placed.GetScripts(), func(s *journalpb.HostedScript) bool { return s.Job == job })
+func (g *Gateway) isOnRunner(ctx context.Context, job uint64) (bool, error) {
+	placed, err := g.placements(ctx, 0)
+	return slices.ContainsFunc(placed.GetScripts(), func(s *journalpb.HostedScript) bool { return s.Job == job }), err
 }
 
-// awaitLeft returns once a job's runner has stored all that it will. It calls tick meanwhile.
-func (g *Gateway) awaitLeft(ctx context.Context, job *reprisev1.Job, tick func() error) error {
-	for mayHaveLeft(job) && g.isOnRunner(ctx, job.Id) {
+// awaitLeft returns once a job's runner has stored all that it will, or with a doubt if it cannot tell. It calls tick meanwhile.
+func (g *Gateway) awaitLeft(ctx context.Context, job *reprisev1.Job, tick func() error) (doubt, err error) {
+	for mayHaveLeft(job) {
+		if isThere, doubt := g.isOnRunner(ctx, job.Id); !isThere {
+			return doubt, ctx.Err()
+		}
 		if err := tick(); err != nil {
-			return err
+			return nil, err
 		}
 		select {
 		case <-time.After(leftPoll):
 		case <-ctx.Done():
 		}
 	}
-	return ctx.Err()
+	return nil, nil
 }
 
 // readLeft returns a job's list, in which the files that the job lacks count as not kept. It is nil if there is none.
@@ -87,7 +91,7 @@ func (g *Gateway) readLeft(ctx context.Context, job *reprisev1.Job) (*record.Lef
 func (g *Gateway) warningsOfLeft(ctx context.Context, job *reprisev1.Job) (warnings []string, confirmed bool) {
 	if warnings, known := g.scripts.left.Get(job.Id); known {
 		return warnings, true
-	} else if g.isOnRunner(ctx, job.Id) {
+	} else if isThere, err := g.isOnRunner(ctx, job.Id); isThere || err != nil {
 		return nil, false
 	}
 	left, err := g.readLeft(ctx, job)
@@ -100,10 +104,17 @@ func (g *Gateway) warningsOfLeft(ctx context.Context, job *reprisev1.Job) (warni
 	return warnings, err == nil
 }
 
-// addLeft adds a job's left files to its outputs. While a node is down, nothing can say that there are no more, and those that are found will do.
-func (g *Gateway) addLeft(ctx context.Context, job *reprisev1.Job, summary *reprisev1.Script) {
-	if summary != nil && mayHaveLeft(job) {
-		left, _ := g.readLeft(ctx, job)
-		left.AddTo(summary)
+// addLeft adds a job's left files to its outputs. It fails if there may be more, as also after a doubt of awaitLeft.
+func (g *Gateway) addLeft(ctx context.Context, job *reprisev1.Job, summary *reprisev1.Script, doubt error) error {
+	if len(summary.GetIncarnations()) == 0 || !mayHaveLeft(job) {
+		return nil
 	}
+	left, err := g.readLeft(ctx, job)
+	left.AddTo(summary)
+	if err = cmp.Or(err, doubt); err == nil {
+		return nil
+	} else if last, confirmed := g.endedScript(ctx, job); confirmed && last.reachedEnd { // Then its log has all its files.
+		return nil
+	}
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the files that job %d left on its runner cannot all be listed now: %w", job.Id, err))
 }

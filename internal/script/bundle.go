@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/internal/script/notebook"
@@ -28,6 +29,8 @@ type Bundle struct {
 	// Folder is where the script lies.
 	Folder string
 
+	// packed is when Pack began to read its files, if it comes from there.
+	packed time.Time
 	// lock has the versions for its first start, if they are chosen already.
 	lock packages.Lock
 	// badBlock says why the dependencies that the script itself names are not among its requirements.
@@ -47,7 +50,7 @@ func Pack(file string, inputs, args []string) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bundle{Folder: folder, here: map[string]localFile{}}
+	b := &Bundle{Folder: folder, packed: time.Now(), here: map[string]localFile{}}
 	b.Manifest = record.Manifest{Format: record.Version, Main: filepath.Base(file), Args: slices.Clone(args), Threads: 1}
 	if notebook.Is(file) {
 		b.Manifest.Format = record.Latest
@@ -153,15 +156,7 @@ func (b *Bundle) add(name, from string, input bool) error {
 	return nil
 }
 
-var (
-	// imports matches an import statement with its further lines, a call of import_module, or a notebook's line that runs a module.
-	imports = regexp.MustCompile(`(?m)(?:^|[:;\r\x{feff}])[ \t]*(?:from[ \t.][^\n#]*?)?\bimport\b(?:\\\r?\n|\((?:#.*|[^)#])*\)|[^\n#])*|import_module\([^)]*\)|^[ \t]*(?:%(?:run|load_ext|aimport)|%time(?:it)? +(?:from|import)|![ \t]*python3?) .*`)
-	// runs matches a notebook's line that runs a file, whose name need not be a module's.
-	runs = regexp.MustCompile(`(?m)^[ \t]*(?:%run|![ \t]*python3?)(?: +-\S+)* +(?:["']([^"'\n]+\.(?:py|ipynb))["']|(\S+\.(?:py|ipynb))\s)`)
-	word = regexp.MustCompile(`[\pL_][\pL\pN_]*`)
-)
-
-// addModule adds a source file, every module that the words of one of its imports could name, and the files that it runs.
+// addModule adds a source file, every module that one of its imports could name, and the files that it runs.
 func (b *Bundle) addModule(name string) error {
 	from := filepath.Join(b.Folder, name)
 	if err := b.add(name, from, false); err != nil {
@@ -183,11 +178,12 @@ func (b *Bundle) addModule(name string) error {
 		b.setRequirements(inline)
 	}
 	for _, statement := range imports.FindAllString(code, -1) {
-		words := append(word.FindAllString(statement, -1), "__init__")
 		// A relative import may start from any folder above the file.
 		for folder := name; folder != "." && err == nil; {
 			folder = path.Dir(folder)
-			err = b.addNamed(folder, words)
+			for _, module := range modulesOf(statement) {
+				err = cmp.Or(err, b.addNamed(folder, module))
+			}
 		}
 	}
 	for _, line := range runs.FindAllStringSubmatch(code, -1) {
@@ -199,19 +195,21 @@ func (b *Bundle) addModule(name string) error {
 	return err
 }
 
-func (b *Bundle) addNamed(folder string, words []string) error {
-	for i, each := range words {
-		name := path.Join(folder, each)
-		if _, err := fs.Stat(os.DirFS(b.Folder), name+".py"); err == nil && b.find(name+".py") < 0 {
-			if err := b.addModule(name + ".py"); err != nil {
+// addNamed adds the modules and packages that lie along a dotted name.
+func (b *Bundle) addNamed(folder string, parts []string) error {
+	names := []string{path.Join(folder, "__init__.py")}
+	if len(parts) > 0 {
+		names = append(names, path.Join(folder, parts[0]+".py"))
+	}
+	for _, name := range names {
+		if _, err := fs.Stat(os.DirFS(b.Folder), name); err == nil && b.find(name) < 0 {
+			if err := b.addModule(name); err != nil {
 				return err
 			}
 		}
-		if isFolder(filepath.Join(b.Folder, name)) {
-			if err := b.addNamed(name, words[i+1:]); err != nil {
-				return err
-			}
-		}
+	}
+	if len(parts) > 0 && isFolder(filepath.Join(b.Folder, folder, parts[0])) {
+		return b.addNamed(path.Join(folder, parts[0]), parts[1:])
 	}
 	return nil
 }

@@ -23,6 +23,8 @@ const (
 	opExits    = "exits"
 	opChanges  = "changes"
 	opNames    = "names"
+	opInputs   = "inputs"
+	opOpens    = "opens"
 	opProcess  = "process"
 	opFetch    = "fetch"
 	opMap      = "map"

@@ -14,6 +14,12 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
+const (
+	inputsPoll = 500 * time.Millisecond
+	// A file system's clock may lag so much.
+	clockLag = 2 * time.Second
+)
+
 // inputs holds a script that runs among the user's own files to those of its record. A nil one stands for a copy, which needs no watch.
 type inputs struct {
 	began time.Time
@@ -36,9 +42,9 @@ type watchedFile struct {
 	named bool
 }
 
-func watchInputs(files []record.File, at site) *inputs {
+func watchInputs(b *Bundle, at site) *inputs {
 	in := &inputs{began: time.Now(), hashes: map[string]string{}, watched: map[string]*watchedFile{}, names: map[string]string{}, own: map[string]bool{}}
-	for _, file := range files {
+	for _, file := range b.Manifest.Files {
 		in.hashes[file.Name] = file.SHA256
 		for _, folder := range []string{at.folder, at.working} {
 			path, _ := filepath.EvalSymlinks(filepath.Join(folder, file.Name)) // Stat then fails too.
@@ -47,6 +53,9 @@ func watchInputs(files []record.File, at site) *inputs {
 			}
 			if found, err := os.Stat(path); err == nil && file.Input {
 				in.watched[path] = &watchedFile{File: file, modified: found.ModTime()}
+				if !b.packed.IsZero() && found.ModTime().After(b.packed.Add(-clockLag)) { // It may have changed during the upload.
+					in.watched[path].modified = time.Time{}
+				}
 			}
 		}
 	}
@@ -88,13 +97,51 @@ func (in *inputs) name(path string) {
 
 // check fails if the script may have read an input that is not the recorded one.
 func (in *inputs) check() error {
+	return in.checkThose(func(string, *watchedFile) bool { return true })
+}
+
+// poll notices a change that is undone before any other check, while compiled code reads the file. It returns what ends it.
+func (in *inputs) poll(stop context.CancelCauseFunc) context.CancelFunc {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		for in != nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(inputsPoll):
+			}
+			// A program may be in the midst of unpacking a file that it was given.
+			if err := in.checkThose(func(_ string, file *watchedFile) bool { return !file.named }); err != nil && ctx.Err() == nil {
+				stop(err)
+			}
+		}
+	}()
+	return cancel
+}
+
+// lastNames lets the script tell which of the files that it opens may be watched.
+func (in *inputs) lastNames() (names []string) {
+	if in == nil {
+		return nil
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for path := range in.watched {
+		names = append(names, filepath.Base(path))
+	}
+	return names
+}
+
+func (in *inputs) checkThose(isDue func(path string, file *watchedFile) bool) error {
 	if in == nil {
 		return nil
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for path, file := range in.watched {
-		if err := file.check(path); err != nil {
+		if !isDue(path, file) {
+			continue
+		} else if err := file.check(path); err != nil {
 			return err
 		}
 	}

@@ -134,7 +134,7 @@ func (in *incarnation) runAmong(ctx context.Context, h *host, b *Bundle, at site
 		in.options.note("Its record is too old to say which files it found, so code that runs again changes them a second time. An empty folder avoids that.")
 	}
 	if !how.isCopy && b.Manifest.Format >= 3 {
-		h.inputs = watchInputs(b.Manifest.Files, hosts)
+		h.inputs = watchInputs(b, hosts)
 		maps.DeleteFunc(h.inputs.watched, func(path string, _ *watchedFile) bool { return h.workspace != nil && h.workspace.IsScriptsAlone(path) })
 	}
 	if end, err = h.run(ctx, in.python, &b.Manifest, scripts); err == nil {

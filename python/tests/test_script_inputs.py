@@ -1,9 +1,12 @@
 """A script's record has the modules and the inputs that it really used."""
 
 import json
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 
+import pytest
 from script_runs import finished
 
 
@@ -102,3 +105,45 @@ def test_a_scripts_program_may_move_or_pack_its_inputs(scripts):
     source = "os.system('mv a done; gzip data/*'); reprise.step(print)(os.listdir('data'), open('done').read())"
     run = scripts.run(source, "--input=a", "--input=data")
     assert (run.state, run.lines) == ("succeeded", ["['b.gz'] 1"]), run.stderr
+
+
+def edit(name: str, text: str) -> str:
+    """Code by which a script changes a file as another program would, unseen by Python."""
+    return f"os.spawnlp(os.P_WAIT, 'sh', 'sh', '-c', {f'echo {text} >> {name}'!r})"
+
+
+@pytest.mark.parametrize("edited", ["main.py", "gain.py"])
+def test_a_spawned_worker_runs_no_code_that_was_edited_meanwhile(scripts, edited):
+    (scripts.folder / "gain.py").write_text("GAIN = 1\n")
+    first = scripts.run(f"""
+        import multiprocessing
+        from gain import GAIN
+        def gain(): return GAIN
+        if __name__ == "__main__":
+            if not (notes / "edited").exists(): {edit(edited, "GAIN=100")}, (notes / "edited").touch()
+            with multiprocessing.get_context("spawn").Pool(1) as pool: print(pool.apply(gain))
+    """)
+    assert (first.state, first.lines) == ("interrupted", []) and f"{edited} has changed" in first.report["error"]
+    assert scripts.resume(first.job).lines == ["1"]
+
+
+def test_nor_does_a_script_that_is_edited_as_it_starts(scripts, tmp_path):
+    (python := tmp_path / "python").write_text(f'#!/bin/sh\necho "print(2)" >> main.py\nexec {sys.executable} "$@"\n')
+    python.chmod(0o755)
+    run = scripts.run("print(1)\n", "--python", python)
+    assert "2" not in run.lines
+
+
+def test_a_change_of_an_input_interrupts_the_job_though_it_is_undone(scripts):
+    (scripts.folder / "gain").write_text("1\n")
+    undo = "os.spawnlp(os.P_WAIT, 'sed', 'sed', '-i', '2d', 'gain')"
+    run = scripts.run(f"{edit('gain', '2')}; print(open('gain').read()); {undo}", "--input=gain")
+    assert (run.state, run.lines) == ("interrupted", []) and "gain has changed" in run.report["error"]
+
+
+@pytest.mark.parametrize(("statement", "state"), [("select * from t", "interrupted"), ("delete from t", "succeeded")])
+def test_a_database_is_watched_until_the_script_changes_it(scripts, statement, state):
+    with closing(sqlite3.connect(scripts.folder / "gain.db")) as database:
+        database.executescript("create table t(v); insert into t values (1)")
+    source = f"import sqlite3; sqlite3.connect('gain.db').executescript({statement!r}); {edit('gain.db', '2')}"
+    assert scripts.run(source, "--input=gain.db").state == state

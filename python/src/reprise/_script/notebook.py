@@ -18,7 +18,7 @@ from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any
 
-from . import debugging, host
+from . import debugging, host, inputs
 
 try:
     import nbformat
@@ -219,6 +219,7 @@ def _run_cell(shell: Shell, source: str) -> BaseException | None:
 def run(path: Path, script: ModuleType) -> None:
     """Raises the exception of the first cell that fails."""
     book = _read(path)
+    inputs.vouch(path)
     _tell(book=_plain(book))
     shell = _start_shell(script)
     code = [(n, cell) for n, cell in enumerate(book.cells) if cell.cell_type == "code" and cell.source.strip()]

@@ -1,0 +1,50 @@
+package script
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// imports matches an import statement with its further lines, a call of import_module, or a notebook's line that runs a module.
+	imports = regexp.MustCompile(`(?m)(?:^|[:;\r\x{feff}])[ \t]*(?:from[ \t.][^\n#]*?)?\bimport\b(?:\\\r?\n|\((?:#.*|[^)#])*\)|[^\n#])*|import_module\([^)]*\)|^[ \t]*(?:%(?:run|load_ext|aimport)|%time(?:it)? +(?:from|import)|![ \t]*python3?) .*`)
+	// runs matches a notebook's line that runs a file, whose name need not be a module's.
+	runs = regexp.MustCompile(`(?m)^[ \t]*(?:%run|![ \t]*python3?)(?: +-\S+)* +(?:["']([^"'\n]+\.(?:py|ipynb))["']|(\S+\.(?:py|ipynb))\s)`)
+	word = regexp.MustCompile(`[\pL_][\pL\pN_]*`)
+	// dotted matches a module's name, and plainImport the two halves of an import statement.
+	dotted      = regexp.MustCompile(`[\pL_][\pL\pN_]*(?:[ \t]*\.[ \t]*[\pL_][\pL\pN_]*)*`)
+	plainImport = regexp.MustCompile(`(?s)(?:\bfrom\b(.*?))?\bimport\b(.*)`)
+	quoted      = regexp.MustCompile(`"[^"]*"|'[^']*'`)
+	magic       = regexp.MustCompile(`^\s*[%!]\s*\w+`)
+	lineEnds    = strings.NewReplacer("\r\n", "\n", "\r", "\n;")
+	// asides matches what stands among an import's modules and names none.
+	asides = regexp.MustCompile(`#.*|\bas\s+[\pL\pN_]+`)
+)
+
+// modulesOf returns the dotted names that a match of imports may load, each in its parts. No other file may be recorded, as it may be secret.
+func modulesOf(statements string) (modules [][]string) {
+	for statement := range strings.SplitSeq(asides.ReplaceAllString(lineEnds.Replace(statements), ""), ";") {
+		halves := plainImport.FindStringSubmatch(statement)
+		switch {
+		case halves != nil:
+			for _, name := range append(dotted.FindAllString(halves[2], -1), "") { // A star names only the package.
+				modules = append(modules, word.FindAllString(halves[1]+" "+name, -1))
+			}
+		case strings.Contains(statement, "import_module("):
+			texts := quoted.FindAllString(statement, 2)
+			if len(texts) == 2 && texts[0][1] == '.' { // The second is its package.
+				slices.Reverse(texts)
+			}
+			modules = append(modules, word.FindAllString(strings.Split(strings.Join(texts, ""), "{")[0], -1))
+		case magic.MatchString(statement): // Other words are a program's arguments.
+			words := slices.DeleteFunc(strings.Fields(magic.ReplaceAllString(statement, "")), func(each string) bool { return each[0] == '-' })
+			for i, each := range words {
+				if i == 0 || strings.HasSuffix(each, ".py") || strings.HasSuffix(words[i-1], ",") {
+					modules = append(modules, word.FindAllString(each, -1))
+				}
+			}
+		}
+	}
+	return modules
+}

@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from script_runs import Scripts
+from script_runs import Scripts, printed, without_mounts
 
 # Each has what a step does, and what shows it afterwards.
 EFFECTS = [
@@ -337,3 +337,54 @@ def test_what_a_step_prints_logs_or_warns_of_is_kept_in_memory_in_a_resume_too(s
         client.devices(), crash()
     """)
     assert first.lines == last.lines == [r"['said', '\n'] b'said\n' logged 1"]
+
+
+def test_a_steps_result_stays_a_view_of_the_scripts_array(scripts):
+    first, last = scripts.to_the_end("""
+        import numpy
+        weights = numpy.ones((2, 3))
+        column = reprise.step(lambda: weights[::-1, 1])()
+        column += [10, 20]
+        print(weights.tolist()), client.devices(), crash()
+    """)
+    assert first.lines == last.lines == ["[[1.0, 21.0, 1.0], [1.0, 11.0, 1.0]]"]
+
+
+def test_a_steps_entry_has_nothing_of_a_file_that_another_program_changed(scripts, client):
+    (scripts.folder / "keys.txt").write_text("old")
+    run = scripts.run("""
+        @reprise.step
+        def work():
+            os.system("test -s keys.txt")
+            os.spawnlp(os.P_WAIT, "sh", "sh", "-c", "echo secret > keys.txt; echo secret > diary.txt")
+        work()
+    """)
+    printed(client, run.job)
+    log = str([each.fields for each in client.job(run.job).records("telemetry") if "wrote" in str(each.fields)])
+    assert "private" in log and not any(each in log for each in ("keys.txt", "diary.txt", "kept"))
+
+
+@pytest.mark.parametrize("in_step", [False, True])
+def test_a_resume_adds_no_row_twice_to_a_file_behind_a_link(scripts, tmp_path, in_step):
+    (scratch := tmp_path / "scratch").mkdir()
+    (scripts.folder / "out").symlink_to(scratch)
+    first = scripts.run(f"""
+        {"@reprise.step" * in_step}
+        def add(n):
+            with open("out/rows", "a") as rows: rows.write(n)
+        add("1"), client.devices(), crash(), add("2")
+    """)
+    last = scripts.resume(first.job)
+    if not in_step:
+        assert (last.state, (scratch / "rows").read_text()) == ("interrupted", "1") and "behind a link" in last.stderr
+        (scratch / "rows").write_text("")
+        last = scripts.resume(first.job)
+    assert (last.state, (scratch / "rows").read_text()) == ("succeeded", "12")
+
+
+@pytest.mark.parametrize("probe", ["os.path.exists(home + '/done')", "'done' in os.listdir(home)"])
+def test_without_mounts_a_resume_does_not_see_the_crashs_files_by_a_whole_path(scripts, tmp_path, probe):
+    scripts._environment = without_mounts(scripts._environment, tmp_path)
+    source = f"home = {str(scripts.folder)!r}; print({probe}); open('done', 'w'); client.devices(), crash()"
+    last = scripts.resume(scripts.run(source).job)
+    assert (last.state, last.lines) == ("interrupted", []) and "in full" in last.report["error"]

@@ -128,10 +128,12 @@ def test_a_spawned_worker_runs_no_code_that_was_edited_meanwhile(scripts, edited
 
 
 def test_nor_does_a_script_that_is_edited_as_it_starts(scripts, tmp_path):
-    (python := tmp_path / "python").write_text(f'#!/bin/sh\necho "print(2)" >> main.py\nexec {sys.executable} "$@"\n')
+    edits = """case "$*" in *main.py*) echo "print(2)" >> main.py; esac"""
+    (python := tmp_path / "python").write_text(f'#!/bin/sh\n{edits}\nexec {sys.executable} "$@"\n')
     python.chmod(0o755)
     run = scripts.run("print(1)\n", "--python", python)
-    assert "2" not in run.lines
+    assert (run.state, run.lines) == ("interrupted", []) and "main.py has changed" in run.report["error"]
+    assert scripts.resume(run.job).lines == ["1"]
 
 
 def test_a_change_of_an_input_interrupts_the_job_though_it_is_undone(scripts):

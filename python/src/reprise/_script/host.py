@@ -27,6 +27,8 @@ FORMAT: int = SETTING.get("format", 0)
 """That of the job's record. A job keeps the seeds and strands of the format in which it began."""
 
 _SOCKET = os.environ.get("REPRISE_SCRIPT_SOCKET", "")
+START = _SOCKET
+"""Is the same in all the processes of one start, and in no other."""
 _LIBRARIES = (str(Path(__file__).parents[2]), str(Path(os.__file__).parent), "<")
 # The record keeps this much of a request, to show how a later one differs.
 _ASK_LENGTH = 2048

@@ -21,7 +21,7 @@ from typing import Any
 
 from . import contents, host
 from .hooks import wrap
-from .inputs import EVENTS, changed_by, command_of
+from .inputs import EVENTS, changed_by, command_of, note_outputs
 from .versions import looking, unwatched
 
 CHANGES, MENTIONS, MOVES, SETS_MODE = "+", "?", "-", "%"
@@ -136,13 +136,33 @@ def _note(event: str, args: tuple[Any, ...]) -> None:
 
 
 def _bar(event: str, args: tuple[Any, ...]) -> None:
-    """Without a mount, a whole path leads past the copy."""
     changed = changed_by(event, args)
     read = [os.fsdecode(args[0])] if event == "open" and isinstance(args[0], str | bytes | os.PathLike) else []
-    for path in map(os.path.realpath, changed or read or command_of(event, args)):
+    _bar_paths(changed or read or command_of(event, args), None if changed else _look)
+
+
+def _probe(look: Callable[[str], object], probe: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
+    given = args[0] if args else keywords.get("path")
+    if not looking.is_on and isinstance(given, str | bytes | os.PathLike | None) and keywords.get("dir_fd") is None:
+        with suppress(OSError, ValueError), unwatched():
+            path = os.path.realpath(os.fsdecode(given or os.curdir))
+            if look is _list or not any(is_within(each.path, path) for each in _EXPOSED):  # It is on the way to a copy.
+                _bar_paths([path], look)
+    return probe(*args, **keywords)
+
+
+def _list(folder: str) -> object:
+    with suppress(OSError):
+        return {each for each in os.listdir(folder) if each != "__pycache__" and "reprise-job-" not in each}  # noqa: PTH208
+    return None
+
+
+def _bar_paths(paths: list[str], look: Callable[[str], object] | None) -> None:
+    """Without a mount, a whole path leads past the copy. Only a ``look`` that finds the same in both may take it."""
+    for path in map(os.path.realpath, paths):
         for root in (each for each in _EXPOSED if is_within(path, each.original) and not root_of(path)):
             copy = os.path.realpath(root.path + path[len(root.original) :])
-            if copy != path and "__pycache__" not in path and (changed or _look(path) != _look(copy)):
+            if copy != path and "__pycache__" not in path and (not look or look(path) != look(copy)):
                 advice = "use a relative path, or resume with --in-place"
                 stop(
                     f"the script names {path} in full, and this machine cannot show that as the job found it; {advice}"
@@ -166,6 +186,7 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
         if _EXPOSED:
             _bar(event, args)
         _note(event, args)
+        note_outputs(event, args)
         for call in before_programs if command_of(event, args) else ():
             call()
 
@@ -216,6 +237,8 @@ def install() -> None:
     wrap(io, "open", _open)
     builtins.open = io.open
     os.register_at_fork(before=flush)  # A step in the child would otherwise write the buffers a second time.
+    for name in ("stat", "lstat", "access", "listdir", "scandir") if _EXPOSED else ():
+        wrap(os, name, partial(_probe, _list if name.endswith("dir") else _look))
     for name in ("rename", "replace", "link") if SETTING.get("mounted") else ():
         wrap(os, name, partial(_across_mount, name))
     for name in ("chown", "lchown", "fchown") if SETTING.get("mounted") else ():

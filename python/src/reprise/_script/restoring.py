@@ -10,7 +10,7 @@ from typing import IO, NamedTuple
 
 from .._wire import Json
 from . import host, names
-from .effects import STORE, UNKNOWN, changes_in, doubtful, path_of
+from .effects import STORE, UNKNOWN, changes_in, doubtful, is_own, path_of
 from .folders import FOLDER, GONE, HASH_LENGTH, OTHER, folders, version_of
 from .strands import MAIN
 
@@ -133,6 +133,8 @@ def plan_skip(answer: Json) -> Plan | str:
     with folders.looked_at():
         for change in changes:
             now = folders.state(path := path_of(change)) if change["name"] else ""
+            if "private" in change:
+                return str(change["doubt"])
             if folders.is_blind and not _IN_PLACE:
                 return "its folders have over 100,000 files"
             if _IN_PLACE and (folders.is_blind or not _is_due_in_place(change, now)):
@@ -157,7 +159,9 @@ def plan_skip(answer: Json) -> Plan | str:
 def plan_repeat(answer: Json, changes: list[Json]) -> Plan | None:
     """For a step that has run again, returns what makes its files those of the recorded result, unless nothing does."""
     recorded, again = ({path_of(each): each for each in some} for some in (_numbered(answer), changes))
-    plan, agree = Plan(), True
+    # Without the cache, nothing shows that such files are again the ones that go with the saved result.
+    is_unknown = any("private" in each for each in recorded.values())
+    plan, agree = Plan(), not is_unknown or all(is_own(each) or not _has_content(each) for each in changes)
     with folders.looked_at():
         for path in sorted({*recorded, *again}):
             old, new = recorded.get(path), again.get(path)

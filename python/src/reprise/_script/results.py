@@ -4,11 +4,12 @@ A generator's copy would repeat its numbers, and a parameter has another id in e
 """
 
 import pickle
+import sys
 from collections.abc import Mapping, Sequence
 from pathlib import PosixPath, PurePosixPath
 from typing import IO, Any
 
-from . import moves
+from . import edition, moves
 from .contents import portable
 
 # It begins the id of a text that is a path in the script's folders.
@@ -17,6 +18,20 @@ _PATH = "\0"
 
 def _shared(key: str) -> Any:
     raise pickle.UnpicklingError(f"only its own script has {key}")
+
+
+def _as_view(part: Any, arrays: list[Any]) -> Any:
+    """Returns how to make an array again as a view of one of the script's, if it is one."""
+    if part.base is None or part.dtype.hasobject or not part.size:
+        return None
+    spans = [(length - 1) * stride for length, stride in zip(part.shape, part.strides, strict=True)]
+    for whole in arrays:
+        if whole is part.base or whole.base is part.base:
+            offset = part.ctypes.data - whole.ctypes.data
+            first, last = offset + sum(min(each, 0) for each in spans), offset + sum(max(each, 0) for each in spans)
+            if whole.flags.forc and first >= 0 and last + part.itemsize <= whole.nbytes:
+                return type(part), (part.shape, part.dtype, whole, offset, part.strides)
+    return None
 
 
 class Pickler(pickle.Pickler):
@@ -29,6 +44,8 @@ class Pickler(pickle.Pickler):
         self.named: set[str] = set()
         """The keys of the generators that the result holds."""
         self._object_keys = {id(each): key for key, each in objects.items() if id(each) not in self._keys}
+        numpy = None if edition.is_before(2) else sys.modules.get("numpy")
+        self._arrays = [each for each in objects.values() if numpy and type(each) is numpy.ndarray]
         self.shared: set[str] = set()
         self.has_paths = False
         self.unmet: set[str] = set()
@@ -47,6 +64,8 @@ class Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) in (PosixPath, PurePosixPath):
             return type(value), (str(value),)
+        if self._arrays and type(value) is type(self._arrays[0]) and (view := _as_view(value, self._arrays)):
+            return view
         if type(value) in self._symbol_types and value in self._symbols:
             return _shared, (self._symbols[value],)
         if (key := self._keys.get(id(value))) is None:

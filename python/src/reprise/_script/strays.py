@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from .._wire import Json
-from . import contents, host, names, reads, sandbox
+from . import additions, contents, host, names, reads, sandbox
 from .folders import Version, version_of
 from .inputs import EVENTS, changed_by, command_of, folder_of
 from .versions import looking, unwatched
@@ -97,8 +97,9 @@ def missing(answer: Json) -> str:
 def pass_over(answer: Json) -> None:
     """A skipped call's strays are also those of the steps around it."""
     for name, left in answer.get("strays", {}).items():
+        additions.accounted[path := names.decoded(name)] = left.get("size", 0)
         for found in _watches:
-            found.setdefault(path := names.decoded(name), _OTHER)
+            found.setdefault(path, _OTHER)
             _only_added.setdefault(path, "inode" in left)
 
 
@@ -135,3 +136,4 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
 
 def install() -> None:
     sys.addaudithook(_audit)
+    additions.install()

@@ -1,0 +1,31 @@
+# Files that are not the job's
+
+A step may change files outside the script's folders, and other programs may change files inside them. Neither kind belongs in the record.
+
+## A step's files in other folders
+
+| Option | Against |
+|---|---|
+| Keep their content, and put them back | Reprise would write outside a resume's copy, where it cannot tell whose file it replaces. |
+| Never skip such a step | A script that saves to a scratch disk would compute everything again, though its files are still there. |
+| **Skip it only while they are as it left them** | A step whose file a later one has overwritten runs again. That is needed, as the script may read it in between. |
+
+A file is known by its size and time, or by its inode and least size if the step only added to it. No content is read.
+Hidden folders and the temporary files that libraries name are left out: they are caches, and would keep most steps of PySCF or Matplotlib from being skipped.
+
+## Additions that a resume would repeat
+
+To cut such a file back would make the resume right, but other jobs may have added to it too. So a resume stops if the file lies behind a link in the script's folders, where the user takes it for her result.
+For any other path it only warns, because that is often a log, and a stop would keep ordinary scripts from resuming. Such a file can still get lines twice.
+
+## Changes that may be somebody else's
+
+A listing cannot tell a file that compiled code wrote from one that the user saved meanwhile.
+
+| Option | Against |
+|---|---|
+| Leave out files that look like credentials | No guess is complete. |
+| Hash with a key | Names and sizes would still show, and every comparison would need the key. |
+| **Keep those changes in the user's cache** | Without it the step runs again, as it did before for lack of their content. If it then writes such files, its new result stands. |
+
+The entry has one change with a `doubt` in their place, which earlier releases also take as a reason to run the step.

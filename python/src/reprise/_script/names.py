@@ -234,11 +234,11 @@ def _change_group(call: Callable[..., None], path: Any, uid: int, gid: int, **ke
 
 def install() -> None:
     sys.addaudithook(_audit)
+    for name in ("stat", "lstat", "access", "listdir", "scandir") if _EXPOSED else ():
+        wrap(os, name, partial(_probe, _list if name.endswith("dir") else _look))
     wrap(io, "open", _open)
     builtins.open = io.open
     os.register_at_fork(before=flush)  # A step in the child would otherwise write the buffers a second time.
-    for name in ("stat", "lstat", "access", "listdir", "scandir") if _EXPOSED else ():
-        wrap(os, name, partial(_probe, _list if name.endswith("dir") else _look))
     for name in ("rename", "replace", "link") if SETTING.get("mounted") else ():
         wrap(os, name, partial(_across_mount, name))
     for name in ("chown", "lchown", "fchown") if SETTING.get("mounted") else ():

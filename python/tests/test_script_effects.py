@@ -382,6 +382,12 @@ def test_a_resume_adds_no_row_twice_to_a_file_behind_a_link(scripts, tmp_path, i
     assert (last.state, (scratch / "rows").read_text()) == ("succeeded", "12")
 
 
+@pytest.mark.known_bug("the row is there twice")
+def test_nor_to_a_file_in_another_folder(scripts):
+    scripts.to_the_end("print(1, file=open(notes / 'rows', 'a'), flush=True), client.devices(), crash()")
+    assert (scripts.notes / "rows").read_text() == "1\n", "the row is there twice"
+
+
 @pytest.mark.parametrize("probe", ["os.path.exists(home + '/done')", "'done' in os.listdir(home)"])
 def test_without_mounts_a_resume_does_not_see_the_crashs_files_by_a_whole_path(scripts, tmp_path, probe):
     scripts._environment = without_mounts(scripts._environment, tmp_path)

@@ -64,7 +64,7 @@ func newActor(ctx context.Context, l *link, h *host) (a *actor, err error) {
 	a.outside.setBack = !slices.Contains([]reprisev1.Setback{reprisev1.Setback_SETBACK_UNSPECIFIED, reprisev1.Setback_SETBACK_CLEARED}, h.record.Job.GetSetback())
 	a.outside.connections, err = newConnections(ctx, l.api, h.record)
 	if old := h.record.Manifest.Continues; old != 0 && err == nil {
-		a.lender, err = newLender(ctx, l.api, old, h.record.Entries)
+		a.lender, err = newLender(ctx, l.api, old, h.record)
 	}
 	return a, err
 }

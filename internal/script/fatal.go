@@ -57,6 +57,11 @@ func threadsOf(entries []record.Entry) func(strand string) string {
 
 const lost = "outcome_unknown"
 
+// wasCancelled reports whether an entry is a batch that its own script cut short.
+func wasCancelled(r *record.Record, e *record.Entry) bool {
+	return hasReplies(e) && slices.Contains(errorsIn(r.Replies[e.Tag()]), "cancelled")
+}
+
 func errorsIn(replies []string) (errs []string) {
 	for _, text := range replies {
 		var reply record.Reply

@@ -60,3 +60,22 @@ func TestAContinuationRunsEachThreadsLastFailedCommandsAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangedScriptIsGivenNoCancellationThatItDidNotMake(t *testing.T) {
+	batch := submitAt(record.MainStrand, 0, "cut short")
+	old := &record.Record{
+		Manifest: &record.Manifest{Main: "a.py", Files: []record.File{{Name: "a.py", SHA256: "old"}}},
+		Entries:  []record.Entry{batch, submitAt(record.MainStrand, 1, "sound")},
+		Replies:  map[int64][]string{batch.Tag(): {`{"index":0,"total":1,"error":"cancelled"}`}},
+	}
+	for hash, runsAgain := range map[string]bool{"old": false, "new": true} {
+		l := lenderOf(old, nil)
+		if l.doubtCancels(&record.Manifest{Main: "a.py", Files: []record.File{{Name: "a.py", SHA256: hash}}}); l.fatal[batch.Place] != runsAgain {
+			t.Errorf("the %s script runs the batch again: %t", hash, !runsAgain)
+		}
+	}
+	h := &host{changed: true, record: old, playback: newPlayback(old.Entries)}
+	if h.mayDo(&record.Entry{Op: record.OpClose}) || !h.mayDo(&record.Entry{Op: record.OpClose, Session: 7}) {
+		t.Error("a rerun may close just the sessions in which nothing was cancelled")
+	}
+}

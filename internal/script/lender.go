@@ -33,8 +33,8 @@ type lender struct {
 	lent, used map[int64]bool
 }
 
-// newLender reads the old job. own are the entries that the continuation has already.
-func newLender(ctx context.Context, api *client.Client, old uint64, own []record.Entry) (*lender, error) {
+// newLender reads the old job. own is what the continuation has already.
+func newLender(ctx context.Context, api *client.Client, old uint64, own *record.Record) (*lender, error) {
 	job, err := api.Job(ctx, old)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,26 @@ func newLender(ctx context.Context, api *client.Client, old uint64, own []record
 	if err != nil {
 		return nil, err
 	}
-	return lenderOf(r, own), nil
+	l := lenderOf(r, own.Entries)
+	l.doubtCancels(own.Manifest)
+	return l, nil
+}
+
+// doubtCancels has a changed script run the commands that the old one cancelled. A batch is lent before it shows whether it cancels that too.
+func (l *lender) doubtCancels(own *record.Manifest) {
+	old := l.record.Manifest
+	files := slices.Clone(old.Files)
+	for i := range l.record.Entries {
+		if module := l.record.Entries[i].Module(); module != nil {
+			files = append(files, *module)
+		}
+	}
+	if own.Main == old.Main && slices.Equal(own.Args, old.Args) && !slices.ContainsFunc(own.Files, func(f record.File) bool { return !slices.Contains(files, f) }) {
+		return
+	}
+	for _, e := range l.entries {
+		l.fatal[e.Place] = l.fatal[e.Place] || wasCancelled(l.record, e)
+	}
 }
 
 func lenderOf(r *record.Record, own []record.Entry) *lender {

@@ -43,23 +43,25 @@ func (c *Cell) mayUndo(m *message) bool {
 // prepareUndo comes before a process wakes with a call.
 func (c *Cell) prepareUndo(p *process, m *message) {
 	most, exposed := undoPerByte*m.size, c.public && !c.wouldRestart(p)
-	paidFor := int64(publicUndoBytes)
+	paidFor, limit := int64(publicUndoBytes), c.memoryMiB<<20/undoOf
 	if c.public && c.m.Rules().UndoesCallsOfLargeProcesses() {
 		// Its variables may still hold the last call, whose size a stranger chose.
-		most, paidFor, p.lastCallBytes = most+undoPerByte*p.lastCallBytes, c.memoryMiB<<20, m.size
+		last := undoPerByte * p.lastCallBytes
+		most, limit, p.lastCallBytes = most+last, limit+last, m.size
+		paidFor = limit
 	}
 	switch {
 	case c.argsJSON != "": // The top level can change the globals too.
 	case exposed && c.copiesPaidAt < c.now+burst:
 		before := c.spent()
-		c.copyForUndo(p, m.origin, max(most, paidFor))
+		c.copyForUndo(p, m.origin, min(max(most, paidFor), limit))
 		c.copyPrice = model.Time((c.spent() - before) * undoFuelOf * 1000 / c.millicores)
 		c.oweCopy()
 	case exposed:
-		c.copyForUndo(p, m.origin, max(most, cheapUndoBytes))
+		c.copyForUndo(p, m.origin, min(max(most, cheapUndoBytes), limit))
 		c.oweCopy() // A copy for one call in a hundred would cost the whole share, and save next to nothing.
 	case c.isLargeCall(m):
-		c.copyForUndo(p, m.origin, most)
+		c.copyForUndo(p, m.origin, min(most, limit))
 	}
 }
 
@@ -74,7 +76,7 @@ func (c *Cell) copyForUndo(p *process, origin, most int64) {
 		u = new(undo)
 	}
 	*u = undo{filter: p.filter, deadline: model.Time(deadline), origin: origin}
-	if c.m.TakeSnapshot(&u.Snapshot, &p.thread, p.atExit, min(most, c.memoryMiB<<20/undoOf)) {
+	if c.m.TakeSnapshot(&u.Snapshot, &p.thread, p.atExit, most) {
 		c.step.undo = u
 	} else {
 		c.env.undo = u

@@ -102,22 +102,24 @@ func TestAFailedCallEndsNoServiceThatHoldsMegabytes(t *testing.T) {
 	}
 }
 
-// Large calls use up this service's share for copies, and the last stays in the process's variables.
+// Large calls use up this service's share for copies, or a quarter of its memory, and the last stays in the process's variables.
 func TestACallerCannotMakeAServiceTooLargeToUndo(t *testing.T) {
 	const counting = "def main(args):\n    count, m = 0, recv(kind = 'call')\n    while m:\n        count, last = count + 1, m.value\n        reply(m.origin, len(last))\n" +
 		"        m = recv(timeout = 3, kind = 'call')\n    return count\n"
-	for _, restores := range []bool{false, true} {
-		l := newLane(t)
-		l.checkpoint = restores
-		l.mark(0)
-		l.decide(job1, startOf(t, counting, &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}, Millicores: 5}))
-		l.mark(time.Second)
-		calls(30, "[[i] for i in range(3000)]")(l)
-		l.run()
-		l.mark(time.Millisecond)
-		calls(1, "1")(l)
-		if got := resultAfterCalls(l, 30); got != "30" {
-			t.Errorf("with restores %t, the service gives %q", restores, got)
+	for value, c := range map[string]struct{ calls, memoryMiB uint32 }{"[[i] for i in range(3000)]": {30, 256}, "[0] * 20000": {1, 1}} {
+		for _, restores := range []bool{false, true} {
+			l := newLane(t)
+			l.checkpoint = restores
+			l.mark(0)
+			l.decide(job1, startOf(t, counting, &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}, Millicores: 5, MemoryMib: c.memoryMiB}))
+			l.mark(time.Second)
+			calls(int(c.calls), value)(l)
+			l.run()
+			l.mark(time.Millisecond)
+			calls(1, "1")(l)
+			if got := resultAfterCalls(l, 30); got != fmt.Sprint(c.calls) {
+				t.Errorf("after %s, with restores %t, the service gives %q", value, restores, got)
+			}
 		}
 	}
 }

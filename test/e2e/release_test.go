@@ -238,8 +238,10 @@ func upgradeUnderLoad(r release, old, u user, stop func()) {
 	var reasons []string
 	for _, fault := range u.faults().root.([]any) {
 		f := value{u.T, fault}
-		// From semantics 4, an agent that is stopped cleanly says so.
-		if reason := f.text("reason"); !strings.HasPrefix(reason, "agent_") && (r.semantics < 4 || reason != "provider_outage" || !strings.HasSuffix(f.text("detail"), " was stopped")) {
+		// From semantics 4, an agent that is stopped cleanly says so, and from 6 it hands over.
+		reason, detail := f.text("reason"), f.text("detail")
+		stopped := r.semantics >= 4 && strings.HasSuffix(detail, " was stopped") || r.drains() && strings.Contains(detail, "has handed over its windows")
+		if !strings.HasPrefix(reason, "agent_") && (reason != "provider_outage" || !stopped) {
 			reasons = append(reasons, reason)
 		}
 	}

@@ -150,6 +150,15 @@ def test_mitigation_on_any_device_avoids_those_that_place_qubits(vendor, client)
         Estimator(backend, options, devices=["alpha/q0", "vendor/chip"]).run(pubs)
 
 
+def test_so_does_a_backend_that_was_made_before_one_joined(client, monkeypatch):
+    earlier = [each for each in client.devices() if each.name != "vendor/chip"]
+    with monkeypatch.context() as patch:
+        patch.setattr(type(client), "devices", lambda _: earlier)
+        backend = get_backend(client=client)
+    result = Estimator(backend, {"resilience_level": 1}).run([(QuantumCircuit(1), "Z")]).result(60)
+    assert {tuple(each.label["wanted"].get("avoid", ())) for each in result.outcomes} == {("vendor/chip",)}
+
+
 def test_a_session_that_has_such_a_device_gives_no_estimate_without_a_layout(client):
     with get_backend(client=client).session() as held:
         assert held.run(circuit_of((Pulse(0), 0))).result(60).device == "vendor/chip"

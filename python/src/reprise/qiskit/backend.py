@@ -137,6 +137,20 @@ class RepriseBackend(BackendV2):
         twin._avoided = [each.name for each in self._devices if each.name not in self._unplacing]
         return None if self._device in twin._avoided else twin
 
+    @as_qiskit()
+    def _without_placing_newcomers(self) -> Self:
+        """The same backend, which also avoids such devices that have joined since it was made."""
+        if self._device != "quantum":
+            return self
+        known = {each.name for each in self._devices}.union(self._avoided)
+        others = (each for each in self.client.devices() if each.domain == "quantum" and each.name not in known)
+        names = [each.name for each in others if each.has(self._queue["needs"])]
+        if not (placing := [name for name in names if not self._joins_any_qubits(name)]):
+            return self
+        twin = copy.copy(self)
+        twin._avoided = [*self._avoided, *placing]
+        return twin
+
     def _joins_any_qubits(self, device: str) -> bool:
         with suppress(ApiError):
             described = self.client.describe(device)

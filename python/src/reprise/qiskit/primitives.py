@@ -306,6 +306,8 @@ class Estimator(_Primitive, BaseEstimatorV2):
         plans, commands, metadata = _planned(pubs, coerced, begin, self.backend)
         is_unplaced = planner.mitigates and not all(plan["physical"] for plan in plans)
         backend = (is_unplaced and self._for_unplaced()) or self.backend
+        if is_unplaced and not edition.is_before(2):
+            backend = backend._without_placing_newcomers()
         backends = backend._spread(self.devices, move=not planner.mitigates)
         if "twirls" in plans[0]:
             hands = dealt_by_point(commands, len(backends), [plan["twirls"] for plan in plans])

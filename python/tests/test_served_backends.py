@@ -253,3 +253,30 @@ def test_a_job_that_a_crash_has_left_ends_before_the_next_starts(monkeypatch, tm
     assert BackendDevice("q", vendor).run(command(1)).shots == ["01"] * SHOTS
     assert [each.state for each in vendor.jobs] == [JobStatus.CANCELLED, JobStatus.DONE]
     assert not list(tmp_path.glob("*/*/*"))
+
+
+@pytest.mark.known_bug("the old job still runs")
+def test_so_does_one_that_was_left_on_another_machine(monkeypatch, tmp_path):
+    def crash(job, *_):
+        job.state = JobStatus.RUNNING
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "elsewhere"))
+        raise SystemExit
+
+    vendor = Vendor()
+    vendor.retrieve_job = lambda job_id: vendor.jobs[int(job_id)]
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(agent, "_awaited", crash)
+        patch.setattr(agent.JobNote, "clear", lambda _: None)  # A real crash cleans nothing up.
+        BackendDevice("q", vendor).run(command(0))
+    BackendDevice("q", vendor).run(command(1))
+    assert vendor.jobs[0].in_final_state(), "the old job still runs"
+
+
+@pytest.mark.known_bug("it would run again")
+def test_a_circuit_that_ran_before_the_backend_objected_to_the_next_does_not_come_again():
+    class Eager(Vendor):
+        def run(self, circuits, shots):
+            super().run(circuits[0], shots)
+            raise ValueError("the second circuit is too long")
+
+    assert spelled(BackendDevice("q", Eager())), "it would run again"

@@ -99,7 +99,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A write to the log of {{ $labels.instance }} takes {{ $value | humanizeDuration }}"}
       - alert: RepriseArchiveBehind
-        expr: min by (lane) (reprise_replica_archive_lag_seconds) > 300
-        for: 1m
+        expr: min by (lane) (reprise_replica_archive_lag_seconds) > 20
+        for: 30s
         labels: {severity: ticket}
         annotations: {summary: "A restore would lose the last {{ $value | humanizeDuration }} of lane {{ $labels.lane }}"}

@@ -669,7 +669,7 @@ type LocalReplica struct {
 	Irreplaceable bool `protobuf:"varint,12,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
 	// The lane waits for a node that is down, or for an operator to declare it lost.
 	AwaitsLost bool `protobuf:"varint,300,opt,name=awaits_lost,json=awaitsLost,proto3" json:"awaits_lost,omitempty"`
-	// How much of the lane's time it has yet to find in the archive.
+	// How long the oldest segment that it has yet to find in the archive has been due.
 	ArchiveLagSeconds uint64 `protobuf:"varint,301,opt,name=archive_lag_seconds,json=archiveLagSeconds,proto3" json:"archive_lag_seconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -60,6 +60,10 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 	status.FilesOpenMs, status.FilesAssumedMs = h.files.Ages()
 	status.Run, status.FilesOwed, status.FilesAwaitedBy = h.journal.Run(), uint32(h.files.Owed()), h.files.AwaitedBy()
 	status.Replicas = make([]*reprisev1.LocalReplica, len(lanes))
+	var now model.Time
+	if api := h.api.Load(); api != nil {
+		now = api.Time()
+	}
 	var asking sync.WaitGroup
 	for i, id := range lanes {
 		asking.Go(func() {
@@ -70,7 +74,7 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 			// The store is asked after the replica, and so has heard of every checkpoint that the replica had applied.
 			replica.MissingPacks = h.missingPacks(ctx, id)
 			replica.LacksHistory, replica.Irreplaceable = h.history.LacksHistory(id), h.history.Irreplaceable(id)
-			replica.AwaitsLost, replica.ArchiveLagSeconds = h.journal.AwaitsLost(id) != "", uint64(h.history.ArchiveLag(id).Seconds())
+			replica.AwaitsLost, replica.ArchiveLagSeconds = h.journal.AwaitsLost(id) != "", uint64(h.history.ArchiveLag(id, now).Seconds())
 			replica.ArchivedEpoch, status.Replicas[i] = uint64(h.history.Archived(id)), replica
 		})
 	}

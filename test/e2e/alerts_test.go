@@ -155,8 +155,8 @@ reprise_disk_lasts_seconds 86400
 reprise_disk_free_bytes 1e9
 reprise_verified_epoch 7
 reprise_agent_up{agent="agent-1"} 0
-reprise_replica_archive_lag_seconds{lane="1"} 301
-reprise_replica_archive_lag_seconds{lane="2"} 299
+reprise_replica_archive_lag_seconds{lane="1"} 21
+reprise_replica_archive_lag_seconds{lane="2"} 19
 `, 40e6*time.Since(began).Seconds())
 	}))
 	defer node.Close()

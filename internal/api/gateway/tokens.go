@@ -11,6 +11,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
@@ -33,6 +34,12 @@ func (g *Gateway) Remember(operators access.Memory) { g.tokens.Remember(operator
 
 // Epoch returns the latest that the gateway has heard of.
 func (g *Gateway) Epoch() uint64 { return g.uplink.Jobs.Epoch() }
+
+// Time returns that of the latest epoch.
+func (g *Gateway) Time() model.Time {
+	_, now := g.uplink.Jobs.Seal()
+	return now
+}
 
 // tokensWith returns every token, or given an id, perhaps no others. It adds the bootstrap token, which the grid holds only once it is revoked.
 func (g *Gateway) tokensWith(ctx context.Context, id string) ([]*journalpb.Token, error) {

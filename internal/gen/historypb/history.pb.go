@@ -378,6 +378,9 @@ type Status struct {
 	Committed uint64 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
 	// How many segments the replica has found in the archive, or put there.
 	Archived uint64 `protobuf:"varint,10,opt,name=archived,proto3" json:"archived,omitempty"`
+	// A count that grows while it uploads a segment, and whether it waits to try again after a failure.
+	ArchiverWorked uint64 `protobuf:"varint,11,opt,name=archiver_worked,json=archiverWorked,proto3" json:"archiver_worked,omitempty"`
+	ArchiverRests  bool   `protobuf:"varint,12,opt,name=archiver_rests,json=archiverRests,proto3" json:"archiver_rests,omitempty"`
 	// The checkpoint with which the history begins, or 0.
 	HorizonEpoch  uint64 `protobuf:"varint,30,opt,name=horizon_epoch,json=horizonEpoch,proto3" json:"horizon_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -456,6 +459,20 @@ func (x *Status) GetArchived() uint64 {
 	return 0
 }
 
+func (x *Status) GetArchiverWorked() uint64 {
+	if x != nil {
+		return x.ArchiverWorked
+	}
+	return 0
+}
+
+func (x *Status) GetArchiverRests() bool {
+	if x != nil {
+		return x.ArchiverRests
+	}
+	return false
+}
+
 func (x *Status) GetHorizonEpoch() uint64 {
 	if x != nil {
 		return x.HorizonEpoch
@@ -494,7 +511,7 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\x06timers\x18\x14 \x01(\bR\x06timers\"8\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbf\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8f\x03\n" +
 	"\x06Status\x128\n" +
 	"\bposition\x18\x01 \x01(\v2\x1c.reprise.history.v1.PositionR\bposition\x12@\n" +
 	"\vdivergences\x18\x02 \x03(\v2\x1e.reprise.journal.v1.DivergenceR\vdivergences\x128\n" +
@@ -502,7 +519,9 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x04 \x03(\x04R\vcheckpoints\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x01(\x04R\tcommitted\x12\x1a\n" +
 	"\barchived\x18\n" +
-	" \x01(\x04R\barchived\x12#\n" +
+	" \x01(\x04R\barchived\x12'\n" +
+	"\x0farchiver_worked\x18\v \x01(\x04R\x0earchiverWorked\x12%\n" +
+	"\x0earchiver_rests\x18\f \x01(\bR\rarchiverRests\x12#\n" +
 	"\rhorizon_epoch\x18\x1e \x01(\x04R\fhorizonEpoch*\x88\x02\n" +
 	"\x05Topic\x12\x15\n" +
 	"\x11TOPIC_UNSPECIFIED\x10\x00\x12\x0e\n" +

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
@@ -55,8 +57,8 @@ type Archiver struct {
 	Cluster Cluster
 	// FirstToken, if set, is the hash of the first operator's token.
 	FirstToken []byte
-	// Peer, if set, returns another replica's Archived, or an error if that does not answer.
-	Peer func(context.Context, model.NodeID) (uint64, error)
+	// Peer, if set, asks another replica.
+	Peer func(context.Context, model.NodeID) (Peer, error)
 	// OnOtherRun, if set, is called when the cluster's own archive turns out to hold another run of the lane, or to have deleted where this one begins.
 	OnOtherRun func()
 
@@ -79,26 +81,30 @@ type Archiver struct {
 	spared  map[packs.ID]bool
 	rolling rolling
 	ripe    ripening
-	still   standstill
-	// stoodIn says that no replica before this one kept up when they were last asked.
-	stoodIn bool
+	turns   turns
 	// expired counts the segments that are known to have been deleted on purpose.
 	expired uint64
 
 	// segments is the most that archived has been.
 	segments atomic.Uint64
 	caughtUp atomic.Bool
+	// worked grows while this replica uploads a segment, and othersWorked while it sees another do so.
+	worked, othersWorked atomic.Uint64
+	// resting is set between a failure and the next attempt.
+	resting atomic.Bool
+	// tailed is the last entry of the log that a tail is known to have.
+	tailed atomic.Uint64
 
 	// conditional says that the store has been seen to honour conditions. Only the patrol uses it.
 	conditional bool
 
-	mu                                   sync.Mutex
-	problem, unrestorable, unconditional error
+	mu                                             sync.Mutex
+	problem, untailed, unrestorable, unconditional error
 	// lost has the segments that the last patrol missed, until the next step.
 	lost  index.Holes
 	epoch model.Epoch
-	// through is the time of that epoch.
-	through int64
+	// lateSince is when Lag began to see a delay, or zero.
+	lateSince time.Time
 }
 
 // Epoch returns the epoch through which the archive is known to hold the lane.
@@ -106,17 +112,6 @@ func (a *Archiver) Epoch() model.Epoch {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.epoch
-}
-
-// Lag returns how much of the lane's time the archive is not known to hold. Until that has been read, it counts from its own first call.
-func (a *Archiver) Lag() time.Duration {
-	now := a.Index.Status().Position.GetTime()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.through == 0 {
-		a.through = now
-	}
-	return time.Duration(max(now-a.through, 0))
 }
 
 // Archived returns how many segments the replica has found in the archive, or put there.
@@ -129,14 +124,29 @@ func (a *Archiver) CaughtUp() bool { return a.caughtUp.Load() }
 func (a *Archiver) Problem() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.problem
+	return cmp.Or(a.problem, a.untailed)
+}
+
+// failing reports whether the last attempt at the segments has failed.
+func (a *Archiver) failing() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.problem != nil
+}
+
+// AsPeer is what the replica tells the others.
+func (a *Archiver) AsPeer() Peer {
+	return Peer{Archived: a.Archived(), Worked: a.worked.Load(), Resting: a.resting.Load()}
 }
 
 // Run works until the context ends, and retries after any failure.
 func (a *Archiver) Run(ctx context.Context) {
-	var patrolling sync.WaitGroup
-	defer patrolling.Wait()
-	patrolling.Go(func() { a.patrol(ctx) })
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { a.patrol(ctx) })
+	if a.Log != nil && a.Index.Lane != model.ControlLane {
+		beside.Go(func() { a.keepTail(ctx) })
+	}
 	for ctx.Err() == nil {
 		busy, err := a.Step(ctx)
 		if ctx.Err() != nil {
@@ -147,7 +157,9 @@ func (a *Archiver) Run(ctx context.Context) {
 		}
 		a.report(err)
 		if err != nil {
+			a.resting.Store(true)
 			history.Sleep(ctx, retryAfter)
+			a.resting.Store(false)
 		} else if !busy {
 			history.Sleep(ctx, pollEvery)
 		}
@@ -204,12 +216,11 @@ func (a *Archiver) Step(ctx context.Context) (busy bool, err error) {
 			return true, nil
 		} else if err == nil {
 			a.archived++
+			a.segments.Store(max(a.segments.Load(), a.archived))
 			err = a.nameOwn(ctx)
-		} else if errors.Is(err, ErrFewHolders) {
-			err = errors.Join(err, a.archiveTail(ctx))
+		} else {
+			a.turns.noteFailure()
 		}
-	} else {
-		err = a.archiveTail(ctx)
 	}
 	a.caughtUp.Store(err == nil && (a.CaughtUp() || a.archived >= lane.Closed()))
 	confirmed := busy && err == nil
@@ -275,8 +286,14 @@ func (a *Archiver) noteEpoch() error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.noted, a.epoch, a.through = a.archived, model.Epoch(last.End.Epoch), last.End.Time
+	a.noted, a.epoch = a.archived, model.Epoch(last.End.Epoch)
 	return nil
+}
+
+// needsNoHashes reports whether a segment that begins under some rules is archived before it is verified. A committed switch
+// governs all that is unverified, since a stalled lane may hold back the hashes from before it.
+func needsNoHashes(lane *index.Lane, begins rules.Set) bool {
+	return begins.ArchivesUnverified() || begins.ArchivesByCell() && rules.InForce(lane.Journal.Topology()).ArchivesUnverified()
 }
 
 func (a *Archiver) archive(ctx context.Context, number uint64) error {
@@ -287,7 +304,7 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	inForce, err := a.Index.RulesOf(ctx, segment)
 	// Until its epochs are verified, a divergence could still make carried bytes into recorded inputs. Later rules drop none.
 	var head history.Head
-	if err == nil && !inForce.ArchivesUnverified() {
+	if err == nil && !needsNoHashes(a.Index, inForce) {
 		head, err = a.Await(ctx, model.Epoch(segment.End.Epoch))
 	}
 	if err != nil {
@@ -302,15 +319,15 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 			return err
 		}
 	}
-	for closed := closedAt(segment); ; history.Sleep(ctx, 2*pollEvery) {
+	for closed, waiting := closedAt(segment), time.Now(); ; history.Sleep(ctx, 2*pollEvery) {
 		if err = a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) && !errors.Is(err, errDamaged) {
 			return err
 		}
-		if a.hasTurn(ctx, number, closed) || ctx.Err() != nil {
+		if a.hasTurn(ctx, number, closed, waiting) || ctx.Err() != nil {
 			break
 		}
 	}
-	if err := a.upload(ctx, segment, head, err); err != nil {
+	if err := a.upload(store.Metered(ctx, &a.worked), segment, head, err); err != nil {
 		return err
 	}
 	return a.Archive.confirm(ctx, segment)

@@ -54,7 +54,7 @@ func (a *Archiver) compact(ctx context.Context) error {
 			break
 		}
 		// The log is kept while a stalled lane holds the hashes back, and new segments must not wait for them.
-		if segment.End.Epoch > uint64(lane.Seal().Chained) && rules.Of(lane.Seal()).ArchivesUnverified() {
+		if segment.End.Epoch > uint64(lane.Seal().Chained) && needsNoHashes(lane, rules.Of(lane.Seal())) {
 			break
 		}
 		if !overdue {
@@ -64,8 +64,8 @@ func (a *Archiver) compact(ctx context.Context) error {
 			}
 		}
 		if number >= a.checked {
-			// A new segment must not wait long, since a disaster would lose it.
-			if number > checked && a.archived < lane.Closed() {
+			// A new segment must not wait long, since a disaster would lose it. A backlog has the store to itself, unless the disk is short.
+			if waiting := lane.Closed() - min(a.archived, lane.Closed()); number > checked && waiting > 0 || waiting > 1 && keep > 0 && !overdue {
 				break
 			}
 			if failure = a.secure(ctx, segment); number < a.expired {

@@ -1,181 +1,246 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
 	"iter"
-	"time"
+	"regexp"
+	"slices"
+	"strconv"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
-// A stalled lane never closes its last segment, and the other lanes hold hashes and stamps that rest on it. So each replica that
+// A stalled lane never closes its last segment, and the other lanes hold hashes and stamps that rest on it. So a replica that
 // is left archives those entries as a tail. It cannot know which of the latest were committed, so a restore checks what rests on them.
+//
+// A tail is a historypb.Tail and its checksum, like any small object. It may hold a whole backlog, so it is written and read as a stream.
 const (
-	// stalledAfter is the silence after which a lane counts as stalled. Even an idle one has two markers a second.
-	stalledAfter = 2 * time.Second
-	// mostTailBytes is more than a segment holds.
-	mostTailBytes = 256 << 20
-	tailInfix     = "tail-"
-	tailID        = "%d-%d"
+	tailStartField, tailEntryField = 1, 2
+	// outlastedSegments is how far back a tail is looked for. The segments that it holds may be archived after it.
+	outlastedSegments = 10_000
 )
 
-// ErrFewHolders says that the files which were found are archived, and that there may be others.
-var ErrFewHolders = errors.New("say which files they were given")
+// tailName gives the number of the segment that a tail begins, and the term and the index of its last entry.
+var tailName = regexp.MustCompile(`^(\d{12})\.(?:fork-\d+\.)?tail-(\d+)-(\d+)$`)
 
-// Log is a replica's, with the entries that are not known to be committed.
-type Log interface {
-	Last(model.LaneID) uint64
-	Term(lane model.LaneID, index uint64) (uint64, error)
-	Range(lane model.LaneID, lo, hi uint64) iter.Seq2[wal.Entry, error]
-}
+var errOtherTail = errors.New("the lane went on with other entries")
 
-// standstill is since when a lane's index has ended at an entry, and the end of the last tail that was archived.
-type standstill struct {
-	index    uint64
-	since    time.Time
-	archived *historypb.EntryId
-	// So many tails of a segment have been archived. Each doubles the wait for the next, since a lane that takes inputs while the control lane is stalled never closes it.
-	segment, tails uint64
+// tailObject is one tail in a lineage.
+type tailObject struct {
+	holder *Archive
+	key    string
+	// after is how many segments come before it.
+	after uint64
+	last  *historypb.EntryId
 }
 
 func tailKey(stem string, last *historypb.EntryId) string {
-	return stem + tailInfix + fmt.Sprintf(tailID, last.Term, last.Index)
+	return fmt.Sprintf("%stail-%d-%d", stem, last.Term, last.Index)
 }
 
-// archiveTail comes when the archive has every closed segment, or too few replicas are left to archive the next.
-func (a *Archiver) archiveTail(ctx context.Context) error {
-	lane, still := a.Index, &a.still
-	if at := lane.Status().Position.Index; at != still.index || still.since.IsZero() {
-		still.index, still.since = at, time.Now()
+// CompareEntries orders the last entries of logs as an election does.
+func CompareEntries(a, b *historypb.EntryId) int {
+	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
+}
+
+// tails lists those that follow from one count of a lane's segments through another, the best first.
+func (a *Archive) tails(ctx context.Context, lane model.LaneID, from, through uint64) (found []tailObject, _ error) {
+	if err := a.connect(ctx); err != nil {
+		return nil, err
 	}
-	if still.segment != a.archived {
-		still.segment, still.tails = a.archived, 0
+	if _, parent := a.descent(); a.pin.GetAsBegun() && parent != nil {
+		return parent.tails(ctx, lane, from, through)
 	}
-	if a.Log == nil || lane.Lane == model.ControlLane || time.Since(still.since) < stalledAfter<<still.tails || !rules.Of(lane.Seal()).ArchivesUnverified() || !lane.Whole() || a.archived > lane.Closed() {
-		return nil
+	holder, _, err := a.place(ctx, segmentID{lane, through})
+	if err != nil {
+		return nil, err
 	}
-	last := &historypb.EntryId{Index: a.Log.Last(lane.Lane)}
-	if last.Term, _ = a.Log.Term(lane.Lane, last.Index); proto.Equal(last, still.archived) {
-		return nil
-	}
-	tail := new(historypb.Tail)
-	if a.archived > 0 {
-		before, err := lane.Summary(a.archived - 1)
-		if err != nil {
-			return err
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	folder := holder.key(fmt.Sprintf("lane-%d/", lane))
+	err = holder.store.Walk(ctx, folder, fmt.Sprintf("%012d", from), func(name string, _ func() int64) {
+		if match := tailName.FindStringSubmatch(name); match != nil {
+			t := tailObject{holder: holder, key: folder + name, last: new(historypb.EntryId)}
+			for i, field := range []*uint64{&t.after, &t.last.Term, &t.last.Index} {
+				*field, _ = strconv.ParseUint(match[i+1], 10, 64) // One that is too large gives another key.
+			}
+			found = append(found, t)
 		}
-		tail.Start = before.End
+	})
+	if err != nil {
+		return nil, holder.unreadable(err)
 	}
-	if !a.readTail(tail, last) {
-		still.since = time.Now()
-		return nil
+	found = slices.DeleteFunc(found, func(t tailObject) bool {
+		_, stem, err := holder.place(ctx, segmentID{lane, t.after})
+		return t.after > through || err == nil && t.key != tailKey(stem, t.last)
+	})
+	slices.SortFunc(found, func(a, b tailObject) int {
+		return cmp.Or(CompareEntries(b.last, a.last), cmp.Compare(b.after, a.after))
+	})
+	return found, nil
+}
+
+// endOf returns the end of so many of a lane's segments, which is nil for none.
+func (a *Archive) endOf(ctx context.Context, lane model.LaneID, segments uint64) (*historypb.Position, error) {
+	if segments == 0 {
+		return nil, nil //nolint:nilnil // A tail says so too.
 	}
-	err := a.writeTail(ctx, tail, last)
-	if err == nil {
-		still.archived, still.tails = last, still.tails+1
+	last, err := a.Summary(ctx, lane, segments-1)
+	return last.GetEnd(), err
+}
+
+// BestTail returns the last entry of the best tail that goes on after so many of a lane's segments, or nil.
+func (a *Archive) BestTail(ctx context.Context, lane model.LaneID, segments uint64) (*historypb.EntryId, error) {
+	all, err := a.tails(ctx, lane, segments-min(segments, outlastedSegments), segments)
+	if err != nil || len(all) == 0 {
+		return nil, err
+	}
+	end, err := a.endOf(ctx, lane, segments)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range all {
+		if t.after == segments {
+			return t.last, nil
+		} else if t.last.Index <= end.GetIndex() {
+			continue
+		} else if err := a.checkOverlap(ctx, lane, t, segments); !errors.Is(err, errOtherTail) && !IsLoss(err) {
+			return t.last, err
+		}
+	}
+	return nil, nil //nolint:nilnil // Most lanes have none.
+}
+
+// checkOverlap returns errOtherTail unless a tail has the very entries of the last of so many segments.
+func (a *Archive) checkOverlap(ctx context.Context, lane model.LaneID, t tailObject, segments uint64) error {
+	segment, err := a.Summary(ctx, lane, segments-1)
+	if err != nil {
+		return err
+	}
+	return a.readTail(ctx, lane, t, func(index uint64, entry []byte) error {
+		if index <= segment.Start.Index || index > segment.End.Index {
+			return nil
+		}
+		return a.checkEntry(ctx, segment, index, entry)
+	})
+}
+
+// checkEntry returns errOtherTail if a segment has another entry at an index.
+func (a *Archive) checkEntry(ctx context.Context, segment *historypb.Summary, index uint64, entry []byte) error {
+	archived, err := a.ReadEntries(ctx, model.LaneID(segment.Lane), segment.Number, index, index+1)
+	if err == nil && !bytes.Equal(archived[0], entry) {
+		return errOtherTail
 	}
 	return err
 }
 
-// readTail reports whether the log led to its last entry throughout. A new leader may replace entries at any time.
-func (a *Archiver) readTail(tail *historypb.Tail, last *historypb.EntryId) bool {
-	size := 0
-	for entry, err := range a.Log.Range(a.Index.Lane, tail.Start.GetIndex()+1, last.Index+1) {
-		if size += len(entry.Data); err != nil || size > mostTailBytes {
-			return false
+// Tail checks a tail that BestTail has named. It then visits the entries after those segments, unless visit is nil.
+func (a *Archive) Tail(ctx context.Context, lane model.LaneID, segments uint64, last *historypb.EntryId, visit func(index uint64, entry []byte) error) error {
+	all, err := a.tails(ctx, lane, segments-min(segments, outlastedSegments), segments)
+	end, unread := a.endOf(ctx, lane, segments)
+	if err = cmp.Or(err, unread); err != nil {
+		return err
+	}
+	at := slices.IndexFunc(all, func(t tailObject) bool { return proto.Equal(t.last, last) })
+	if at < 0 {
+		return a.unreadable(fmt.Errorf("%s is %w", tailKey(a.key(segmentID{lane, segments}.stem()), last), ErrMissing))
+	} else if err := a.readTail(ctx, lane, all[at], nil); err != nil || visit == nil {
+		return err
+	}
+	return a.readTail(ctx, lane, all[at], func(index uint64, entry []byte) error {
+		if index <= end.GetIndex() {
+			return nil
 		}
-		tail.Entries = append(tail.Entries, entry.Data)
-	}
-	term, err := a.Log.Term(a.Index.Lane, last.Index)
-	return err == nil && term == last.Term && len(tail.Entries) > 0
+		return visit(index, entry)
+	})
 }
 
-func (a *Archiver) writeTail(ctx context.Context, tail *historypb.Tail, last *historypb.EntryId) error {
-	if err := a.checkOwner(ctx); err != nil {
-		return err
-	} else if err := a.Archive.TakesFiles(ctx); err != nil {
-		return err
-	}
-	holder, stem, err := a.Archive.place(ctx, segmentID{a.Index.Lane, a.archived})
-	if err != nil || holder != a.Archive {
-		return err
-	}
-	// A replica that is merely cut off or behind has nothing to add.
-	if _, err := a.Archive.Summary(ctx, a.Index.Lane, a.archived); !errors.Is(err, ErrMissing) {
-		return err
-	}
-	if err := a.checkUnexpired(ctx, a.archived); err != nil {
-		return err
-	}
-	if a.SecureFiles != nil {
-		span := &historypb.Summary{Lane: uint32(a.Index.Lane), Start: tail.Start, End: &historypb.Position{Time: time.Now().UnixNano()}}
-		if _, err := a.SecureFiles(ctx, span); err != nil && !errors.Is(err, ErrFewHolders) {
-			return err
-		}
-	}
-	return a.Archive.ensureMessage(ctx, tailKey(stem, last), tail, new(historypb.Tail))
-}
-
-// tailPlace returns the lineage that has the tails which follow so many of a lane's segments, and what their names begin with.
-func (a *Archive) tailPlace(ctx context.Context, id segmentID) (*Archive, string, error) {
-	if err := a.connect(ctx); err != nil {
-		return nil, "", err
-	}
-	if _, parent := a.descent(); a.pin.GetAsBegun() && parent != nil {
-		return parent.tailPlace(ctx, id)
-	}
-	return a.place(ctx, id)
-}
-
-// BestTail returns the last entry of the best tail that follows so many of a lane's segments, or nil.
-func (a *Archive) BestTail(ctx context.Context, lane model.LaneID, segments uint64) (best *historypb.EntryId, _ error) {
-	holder, stem, err := a.tailPlace(ctx, segmentID{lane, segments})
+// readTail finds damage only after it has visited the entries.
+func (a *Archive) readTail(ctx context.Context, lane model.LaneID, t tailObject, visit func(index uint64, entry []byte) error) error {
+	start, err := a.endOf(ctx, lane, t.after)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	names, err := holder.list(ctx, stem+tailInfix)
-	for _, name := range names {
-		last := new(historypb.EntryId)
-		if _, stray := fmt.Sscanf(name, tailID, &last.Term, &last.Index); stray == nil && tailKey("", last) == tailInfix+name &&
-			cmp.Or(cmp.Compare(last.Term, best.GetTerm()), cmp.Compare(last.Index, best.GetIndex())) > 0 {
-			best = last
-		}
+	r := &tailReader{sum: newChecksum(), index: start.GetIndex(), visit: visit}
+	if err := t.holder.store.Read(ctx, t.key, r); r.failure != nil {
+		return r.failure
+	} else if err != nil {
+		return t.holder.unreadable(err)
 	}
-	return best, err
-}
-
-// Tail returns the entries of a tail that BestTail has named.
-func (a *Archive) Tail(ctx context.Context, lane model.LaneID, segments uint64, last *historypb.EntryId) ([][]byte, error) {
-	holder, stem, err := a.tailPlace(ctx, segmentID{lane, segments})
-	if err != nil {
-		return nil, err
+	if !bytes.Equal(r.rest, checksumBytes(r.sum)) || !proto.Equal(r.start, start) || r.index != t.last.Index {
+		return t.holder.unreadable(damaged(t.key))
 	}
-	tail, before := new(historypb.Tail), new(historypb.Summary)
-	if err := holder.readMessage(ctx, tailKey(stem, last), tail); err != nil {
-		return nil, holder.unreadable(err)
-	}
-	if segments > 0 {
-		before, err = a.Summary(ctx, lane, segments-1)
-	}
-	if err == nil && !proto.Equal(tail.Start, before.End) {
-		err = damaged(tailKey(stem, last))
-	}
-	return tail.Entries, err
+	return nil
 }
 
 // checkTail reads the best tail that follows so many of a lane's segments, if there is one.
 func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, segments uint64) error {
 	last, err := a.BestTail(ctx, lane, segments)
 	if err == nil && last != nil {
-		_, err = a.Tail(ctx, lane, segments, last)
+		err = a.Tail(ctx, lane, segments, last, nil)
 	}
 	return err
+}
+
+// newChecksum is index.Checksum for a stream.
+func newChecksum() hash.Hash32 { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }
+
+func checksumBytes(sum hash.Hash32) []byte { return protowire.AppendFixed32(nil, sum.Sum32()) }
+
+func layOutTail(object io.Writer, start *historypb.Position, entries iter.Seq2[wal.Entry, error]) error {
+	sum, pending := newChecksum(), model.Marshal(&historypb.Tail{Start: start})
+	out := io.MultiWriter(object, sum)
+	for entry, err := range entries {
+		if err == nil && len(pending) >= frameBytes {
+			_, err = out.Write(pending)
+			pending = pending[:0]
+		}
+		if err != nil {
+			return err
+		}
+		pending = protowire.AppendBytes(protowire.AppendTag(pending, tailEntryField, protowire.BytesType), entry.Data)
+	}
+	sum.Write(pending)
+	_, err := object.Write(append(pending, checksumBytes(sum)...))
+	return err
+}
+
+// tailReader takes a tail's bytes, and is left with its checksum in rest.
+type tailReader struct {
+	sum     hash.Hash32
+	rest    []byte
+	start   *historypb.Position
+	index   uint64
+	visit   func(index uint64, entry []byte) error
+	failure error
+}
+
+func (r *tailReader) Write(data []byte) (int, error) {
+	for r.rest = append(r.rest, data...); r.failure == nil; {
+		field, _, size := protowire.ConsumeField(r.rest[:max(len(r.rest)-crc32.Size, 0)])
+		if size < 0 {
+			break
+		}
+		value, _ := protowire.ConsumeBytes(r.rest[protowire.SizeTag(field):size])
+		r.sum.Write(r.rest[:size])
+		if r.rest = r.rest[size:]; field == tailStartField {
+			r.start = new(historypb.Position)
+			_ = proto.Unmarshal(value, r.start) // The checksum tells.
+		} else if r.index++; r.visit != nil {
+			r.failure = r.visit(r.index, slices.Clip(value))
+		}
+	}
+	return len(data), r.failure
 }

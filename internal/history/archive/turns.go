@@ -4,15 +4,15 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 )
 
-// turnLength is how long each replica leaves a segment to the one before it in the topology.
-const turnLength = 15 * time.Second
+// turnLength is how long each replica leaves a segment to one before it in the topology that makes no progress.
+// longestTurn is for one that does, since its own link may be what is slow.
+const turnLength, longestTurn = 15 * time.Second, time.Minute
 
 // stillSilent is how long a replica that has stood in for the others waits for their next answer.
 const stillSilent = 300 * time.Millisecond
@@ -34,37 +34,67 @@ func (a *Archiver) before() []uint32 {
 	return order[:1]
 }
 
-// closedAt is when a segment's turns begin. That is its own time, so that a slow replica delays a backlog only once.
+// closedAt is the earliest that a segment's turns begin. That is its own time, so that a stuck replica delays a backlog only once.
 func closedAt(segment *historypb.Summary) time.Time {
 	// This keeps the monotonic reading, so a clock that steps back does not prolong the wait.
 	now := time.Now()
 	return now.Add(min(0, time.Unix(0, segment.End.Time).Sub(now)))
 }
 
-// hasTurn reports whether this replica is to upload a segment that no other has. It does not wait for one that
-// is down or catching up, since a disaster often begins with the loss of one machine.
-func (a *Archiver) hasTurn(ctx context.Context, segment uint64, closed time.Time) bool {
-	before := a.before()
-	if passed := time.Since(closed) / turnLength; int(passed) >= len(before) || a.Peer == nil {
-		return int(passed) >= len(before)
+// Peer is what another replica says of its archiving.
+type Peer struct {
+	// Archived and Worked are those of its Archiver, and Resting says that it is between two attempts that have failed.
+	Archived, Worked uint64
+	Resting          bool
+}
+
+// turns is what a replica has seen of those before it.
+type turns struct {
+	worked map[uint32]uint64
+	// stirredAt is when one of them last got on, or the store last failed this replica.
+	stirredAt, failedAt time.Time
+	// stoodIn says that none kept up when they were last asked.
+	stoodIn bool
+}
+
+// noteFailure begins the turns again, since the store has probably failed the others too.
+func (t *turns) noteFailure() { t.stirredAt, t.failedAt = time.Now(), time.Now() }
+
+// hasTurn reports whether this replica is to upload a segment that no other has, and for which it has waited since some time. It stands in only
+// for those that make no progress, however old the segment is, since two uploads would halve the store's speed just when it has a backlog.
+// It does not wait for one that is down, failing or catching up, since a disaster often begins with the loss of one machine.
+func (a *Archiver) hasTurn(ctx context.Context, segment uint64, closed, waiting time.Time) bool {
+	before, t := a.before(), &a.turns
+	if len(before) == 0 || a.Peer == nil {
+		return time.Since(closed) >= time.Duration(len(before))*turnLength
 	}
-	if a.stoodIn {
+	if t.stoodIn {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, stillSilent)
 		defer cancel()
 	}
-	var (
-		asking sync.WaitGroup
-		able   atomic.Int64
-	)
-	for _, node := range before {
+	var asking sync.WaitGroup
+	answers := make([]*Peer, len(before))
+	for i, node := range before {
 		asking.Go(func() {
-			if archived, err := a.Peer(ctx, model.NodeID(node)); err == nil && archived+1 >= segment {
-				able.Add(1)
+			if peer, err := a.Peer(ctx, model.NodeID(node)); err == nil {
+				answers[i] = &peer
 			}
 		})
 	}
 	asking.Wait()
-	a.stoodIn = able.Load() == 0
-	return time.Since(closed) >= time.Duration(able.Load())*turnLength
+	var able time.Duration
+	worked := map[uint32]uint64{}
+	for i, peer := range answers {
+		if peer == nil || peer.Archived+1 < segment || peer.Resting && time.Since(t.failedAt) > 2*retryAfter {
+			continue
+		}
+		able++
+		if worked[before[i]] = peer.Worked; peer.Worked != t.worked[before[i]] {
+			t.stirredAt = time.Now()
+			a.othersWorked.Add(1)
+		}
+	}
+	t.worked, t.stoodIn = worked, able == 0
+	return min(time.Since(closed), time.Since(t.stirredAt)) >= able*turnLength || time.Since(waiting) >= able*longestTurn
 }

@@ -29,15 +29,53 @@ func TestAReplicaWaitsOnlyForThoseThatKeepUp(t *testing.T) {
 		{segment, segment, 2 * turnLength, true},
 	} {
 		journal := historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{Replicas: []uint32{1, 2, 3}}}})
-		a := &Archiver{Self: 3, Index: index.New(index.Config{Journal: journal}), Peer: func(_ context.Context, node model.NodeID) (uint64, error) {
+		a := &Archiver{Self: 3, Index: index.New(index.Config{Journal: journal}), Peer: func(_ context.Context, node model.NodeID) (Peer, error) {
 			if archived := []uint64{c.first, c.second}[node-1]; archived != down {
-				return archived, nil
+				return Peer{Archived: archived}, nil
 			}
-			return segment, errors.New("down")
+			return Peer{Archived: segment}, errors.New("down")
 		}}
 		synctest.Test(t, func(t *testing.T) {
-			if a.hasTurn(t.Context(), segment, time.Now().Add(-c.waited)) != c.want {
+			if a.hasTurn(t.Context(), segment, time.Now().Add(-c.waited), time.Now()) != c.want {
 				t.Errorf("not so: %+v", c)
+			}
+		})
+	}
+}
+
+func TestAReplicaStandsInOnlyForOneThatMakesNoProgress(t *testing.T) {
+	const segment = 100
+	for name, c := range map[string]struct {
+		// The first replica works for so long, and then rests or not.
+		works time.Duration
+		rests bool
+		// afterOutage says that this replica has just failed too.
+		afterOutage bool
+		want        time.Duration
+	}{
+		"it never begins":                   {},
+		"it stops":                          {works: 20 * time.Second, want: 20*time.Second + turnLength},
+		"it fails":                          {works: 20 * time.Second, rests: true, want: 21 * time.Second},
+		"its own link is slow":              {works: time.Hour, want: longestTurn},
+		"it is silent after an outage":      {afterOutage: true, want: turnLength},
+		"it still fails after an outage":    {afterOutage: true, rests: true, want: 2*retryAfter + time.Second},
+		"it works on a backlog of segments": {afterOutage: true, works: 30 * time.Second, want: 30*time.Second + turnLength},
+	} {
+		journal := historytest.NewJournal(&journalpb.Topology{Lanes: []*journalpb.LaneConfig{{Replicas: []uint32{1, 2, 3}}}})
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			a := &Archiver{Self: 2, Index: index.New(index.Config{Journal: journal}), Peer: func(context.Context, model.NodeID) (Peer, error) {
+				passed := time.Since(began) + 1
+				return Peer{Archived: segment, Worked: uint64(min(passed, c.works)), Resting: c.rests && passed > c.works+time.Second/2}, nil
+			}}
+			if c.afterOutage {
+				a.turns.noteFailure()
+			}
+			for !a.hasTurn(t.Context(), segment, began.Add(-time.Hour), began) {
+				time.Sleep(time.Second)
+			}
+			if time.Since(began) != c.want {
+				t.Errorf("if %s, the second waits %v, and not %v", name, time.Since(began), c.want)
 			}
 		})
 	}

@@ -118,7 +118,7 @@ func layOut(ctx context.Context, object io.Writer, receipt *historypb.Receipt, i
 	if err != nil {
 		return err
 	}
-	if lane.Lane != model.ControlLane && (byCell(lane, books) || inForce.ArchivesUnverified()) {
+	if lane.Lane != model.ControlLane && (byCell(lane, books) || needsNoHashes(lane, inForce)) {
 		w.stripe = &stripe{streams: map[uint64]*stream{}}
 	}
 	var stripped []byte

@@ -30,6 +30,17 @@ func (l *Lane) Seal() model.Seal {
 	return l.open.books.Seal
 }
 
+// EndsAt returns the time at which a segment has ended, or is to end. It is known once the segment has a seal.
+func (l *Lane) EndsAt(segment uint64) (_ model.Time, known bool) {
+	if segment < l.Closed() {
+		closed, err := l.Summary(segment)
+		return model.Time(closed.GetEnd().GetTime()), err == nil
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.open.endsAt, l.open.number == segment && len(l.open.timeline.Seals) > 0
+}
+
 // RulesOf returns the rules with which a closed segment begins.
 func (l *Lane) RulesOf(ctx context.Context, closed *historypb.Summary) (rules.Set, error) {
 	timeline, err := segment{Summary: closed, lane: l}.timeline(ctx)

@@ -241,10 +241,10 @@ func (k *Keeper) Archived(lane model.LaneID) model.Epoch {
 	return 0
 }
 
-// ArchiveLag returns how much of a lane's time this node has yet to find in the archive, if there is one.
-func (k *Keeper) ArchiveLag(lane model.LaneID) time.Duration {
+// ArchiveLag is the Lag of a lane's archiver, if there is one.
+func (k *Keeper) ArchiveLag(lane model.LaneID, now model.Time) time.Duration {
 	if r := k.replica(lane); r != nil && r.archiver != nil {
-		return r.archiver.Lag()
+		return r.archiver.Lag(now)
 	}
 	return 0
 }
@@ -319,9 +319,9 @@ func (k *Keeper) startReplica(ctx context.Context, id model.LaneID) *replica {
 			OnOtherRun: func() { k.otherRun.Store(true) },
 			Archive:    k.archive, Self: k.config.Self, Index: r.index, Await: k.source.Await, Term: k.config.Term, Cluster: k.config.Cluster,
 			KeepLocal: cmp.Or(k.config.KeepLocal, archive.DefaultKeepLocal), FirstToken: k.config.FirstToken, SecureFiles: k.config.SecureFiles, Snapshot: k.config.Snapshot, Log: k.config.Entries,
-			Peer: func(ctx context.Context, node model.NodeID) (uint64, error) {
+			Peer: func(ctx context.Context, node model.NodeID) (archive.Peer, error) {
 				status, err := k.source.StatusOn(ctx, node, id)
-				return status.GetArchived(), err
+				return archive.Peer{Archived: status.GetArchived(), Worked: status.GetArchiverWorked(), Resting: status.GetArchiverRests()}, err
 			},
 			Spoiled: func(ref *journalpb.CheckpointRef) {
 				k.config.Mesh.Post(actor.Addr{Node: k.config.Self, Port: actor.LanePort(id)}, lane.Spoiled{By: model.SourceNode(ref.Source)})

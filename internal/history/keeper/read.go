@@ -125,7 +125,8 @@ func (k *Keeper) status(ctx context.Context, lane *index.Lane, request *historyp
 		return nil, err
 	}
 	if r := k.replica(lane.Lane); r != nil && r.archiver != nil {
-		status.Archived = r.archiver.Archived()
+		own := r.archiver.AsPeer()
+		status.Archived, status.ArchiverWorked, status.ArchiverRests = own.Archived, own.Worked, own.Resting
 	}
 	if own := k.config.Journal.Topology(); own.GetVersion() >= status.Topology.GetVersion() {
 		status.Topology = own

@@ -41,7 +41,7 @@ func Add(status *reprisev1.GetClusterResponse) {
 	for _, lane := range s.Lanes {
 		s.Warnings = append(s.Warnings, reshape.SlowWorkers(lane)...)
 	}
-	s.warnOfStorage()
+	s.judgeStorage()
 	s.Causes = s.causes()
 }
 

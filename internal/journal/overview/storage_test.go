@@ -2,6 +2,7 @@ package overview_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -16,13 +17,15 @@ func TestALaneIsBehindOnlyIfNoReplicaHasFoundItInTheArchive(t *testing.T) {
 		}
 		return n
 	}
-	status := &reprisev1.GetClusterResponse{CutOff: true, Nodes: []*reprisev1.NodeStatus{node("journal-1", 3, 5, 400), node("journal-2", 150, 900, 500)}}
+	status := &reprisev1.GetClusterResponse{CutOff: true, Nodes: []*reprisev1.NodeStatus{node("journal-1", 3, 5, 25), node("journal-2", 150, 900, 500)}}
 	overview.Add(status)
 	want := []string{
 		"the log's writes take over 100 ms on journal-2, which delays inputs; check those disks",
-		"the archive is up to 6m40s behind in lane 1, and a restore would lose that much",
 	}
 	if !slices.Equal(status.Warnings, want) {
 		t.Errorf("the warnings are %q", status.Warnings)
+	}
+	if len(status.Problems) != 1 || !strings.HasPrefix(status.Problems[0], "the archive is up to 25s behind in lane 1, and a restore would lose that much") {
+		t.Errorf("the problems are %q", status.Problems)
 	}
 }

@@ -42,11 +42,10 @@ func (s *source) copyLane(ctx context.Context, w *laneWriter, plan lanePlan, ove
 	} else {
 		err = kept.EachEntry(ctx, plan.id, s.segments(plan.id), add)
 	}
-	var tail [][]byte
 	if err == nil && overhang.Tail != nil {
-		tail, err = kept.Tail(ctx, plan.id, s.segments(plan.id), overhang.Tail)
+		err = kept.Tail(ctx, plan.id, s.segments(plan.id), overhang.Tail, add)
 	}
-	for _, entry := range slices.Concat(tail, overhang.Remade) {
+	for _, entry := range overhang.Remade {
 		if err == nil {
 			err = add(0, entry)
 		}
@@ -171,7 +170,7 @@ func (t *trial) write(ctx context.Context, id model.LaneID, partial bool) (*hist
 		overhang.Tail, err = kept.BestTail(ctx, id, segments)
 	}
 	if err == nil && partial && overhang.Tail != nil {
-		if _, err := kept.Tail(ctx, id, segments, overhang.Tail); archive.IsLoss(err) {
+		if err := kept.Tail(ctx, id, segments, overhang.Tail, nil); archive.IsLoss(err) {
 			overhang.Tail = nil
 		}
 	}

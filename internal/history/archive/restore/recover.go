@@ -269,7 +269,7 @@ func (r *Recovery) takeUp(ctx context.Context, s survey, plan *historypb.Recover
 // wasSeen reports whether a plan was made in knowledge of all that a node holds.
 func wasSeen(plan *historypb.RecoveryPlan, node *historypb.StandResponse) bool {
 	for id, lane := range node.Lanes {
-		if node.Name.GetLineage() == plan.Parent && int(id) < len(plan.Lanes) && compareEntries(lane.Last, plan.Lanes[id].Best) > 0 {
+		if node.Name.GetLineage() == plan.Parent && int(id) < len(plan.Lanes) && archive.CompareEntries(lane.Last, plan.Lanes[id].Best) > 0 {
 			return false
 		}
 	}

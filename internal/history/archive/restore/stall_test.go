@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,8 +17,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
@@ -64,13 +67,34 @@ func sendTo(t *testing.T, c *nodetest.Cluster, job *reprisev1.Job, count int) {
 // awaitLanesArchived waits until some lanes are archived beyond a time.
 func awaitLanesArchived(t *testing.T, c *nodetest.Cluster, beyond time.Time, lanes ...model.LaneID) {
 	t.Helper()
+	awaitArchivedWhile(t, c, func() {}, beyond, lanes...)
+}
+
+// stirUntilArchived is awaitLanesArchived for a sound cluster, whose segments last a minute if it is idle. It returns how many messages it has sent.
+func stirUntilArchived(t *testing.T, c *nodetest.Cluster, job *reprisev1.Job, lanes ...model.LaneID) (sent int) {
+	t.Helper()
+	var last time.Time
+	awaitArchivedWhile(t, c, func() {
+		if time.Since(last) > time.Second {
+			sendTo(t, c, job, 2)
+			sent, last = sent+2, time.Now()
+		}
+	}, time.Now().Add(time.Second), lanes...)
+	return sent
+}
+
+func awaitArchivedWhile(t *testing.T, c *nodetest.Cluster, stir func(), beyond time.Time, lanes ...model.LaneID) {
+	t.Helper()
 	kept, err := archive.OpenLineage(c.ArchiveLocation(), lineageOf(t, c).Lineage)
 	noError(t, err)
 	defer kept.Close()
 	for _, lane := range lanes {
 		historytest.Eventually(t, "the archive of a lane that is not stalled", func() bool {
-			last, _ := kept.Last(t.Context(), lane)
-			return last.GetEnd().GetTime() > beyond.UnixNano()
+			if last, _ := kept.Last(t.Context(), lane); last.GetEnd().GetTime() > beyond.UnixNano() {
+				return true
+			}
+			stir()
+			return false
 		})
 	}
 }
@@ -104,7 +128,7 @@ func TestAStalledLaneCostsTheOthersNoInput(t *testing.T) {
 			}
 			sendTo(t, c, counting, 5)
 			// What began the stalled lane's jobs is archived.
-			awaitLanesArchived(t, c, time.Now().Add(time.Second), model.ControlLane, stalledLane)
+			sent := 45 + stirUntilArchived(t, c, counting, model.ControlLane, stalledLane)
 			c.Stop(replicasOf(c, stalledLane)[:test.down]...)
 			stalledAt := time.Now()
 			sendTo(t, c, counting, 20)
@@ -130,8 +154,8 @@ func TestAStalledLaneCostsTheOthersNoInput(t *testing.T) {
 			_, err := c.Client.Finish(t.Context(), counting.Id)
 			noError(t, err)
 			last := c.Wait(counting)
-			if last.Result.GetJson() != "45" {
-				t.Errorf("of 45 acknowledged messages, the job has had %s", last.Result)
+			if last.Result.GetJson() != fmt.Sprint(sent) {
+				t.Errorf("of %d acknowledged messages, the job has had %s", sent, last.Result)
 			}
 			if test.ring {
 				wantEachHopOnce(t, c, circling, last.EndEpoch, resumed)
@@ -160,11 +184,16 @@ func beginStall(t *testing.T, down int, last func(*stall)) *stall {
 	s := &stall{Cluster: nodetest.New(t, stallShape), t: t}
 	s.Start(s.Nodes()...)
 	s.counting = submitIn(t, s.Cluster, soundLane, counter)
-	awaitLanesArchived(t, s.Cluster, time.Now().Add(time.Second), model.ControlLane, stalledLane)
+	s.stir(model.ControlLane, stalledLane)
 	last(s)
 	s.Stop(replicasOf(s.Cluster, stalledLane)[:down]...)
 	s.goOn(5 * time.Second)
 	return s
+}
+
+// stir has some lanes of a sound cluster archived through now.
+func (s *stall) stir(lanes ...model.LaneID) {
+	s.sent += stirUntilArchived(s.t, s.Cluster, s.counting, lanes...)
 }
 
 // goOn sends messages, and waits until the archive has them and so much more.
@@ -243,14 +272,28 @@ func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
 // No segment is archived without the word of most of its files' holders.
 func TestAReplicaThatIsLeftAloneArchivesAClosedSegmentAsATail(t *testing.T) {
 	t.Parallel()
-	s := beginStall(t, 3, func(s *stall) { awaitLanesArchived(t, s.Cluster, time.Now().Add(time.Second), stalledLane) })
+	s := beginStall(t, 3, func(s *stall) { s.stir(stalledLane) })
 	last, err := s.OpenArchive().Last(t.Context(), stalledLane)
 	noError(t, err)
 	s.unarchive(stalledLane, last.Number)
-	s.Start(replicasOf(s.Cluster, stalledLane)[0])
+	alone := replicasOf(s.Cluster, stalledLane)[0]
+	s.forgetCommitsAfter(alone, last.End.Index)
+	s.Start(alone)
 	s.awaitTails()
 	s.restore()
 	s.wantEveryMessage()
+}
+
+// forgetCommitsAfter leaves a stopped replica as if it had saved nothing since it learnt of a later commit, which its index may have.
+func (s *stall) forgetCommitsAfter(node model.NodeID, index uint64) {
+	dir, err := disk.OpenDir(s.DataDir(node))
+	noError(s.t, err)
+	defer dir.Close()
+	log, err := wal.Open(dir, wal.Options{})
+	noError(s.t, err)
+	state := log.State(stalledLane)
+	state.Commit = min(state.Commit, index)
+	noError(s.t, errors.Join(log.Seed(&wal.Write{Lane: stalledLane, State: &state}), log.Close()))
 }
 
 // awaitTails returns the stalled lane's, once one follows its last segment.
@@ -258,7 +301,7 @@ func (s *stall) awaitTails() (tails []string) {
 	kept := s.OpenArchive()
 	historytest.Eventually(s.t, "a tail", func() bool {
 		last, _ := kept.Last(s.t.Context(), stalledLane)
-		tails, _ = filepath.Glob(filepath.Join(s.ArchivePrefix(), fmt.Sprintf("lane-%d/%012d.tail-*", stalledLane, last.GetNumber()+1)))
+		tails, _ = filepath.Glob(filepath.Join(s.ArchivePrefix(), fmt.Sprintf("lane-%d/%012d.tail-*[0-9]", stalledLane, last.GetNumber()+1)))
 		return len(tails) > 0
 	})
 	return tails
@@ -305,7 +348,7 @@ func TestARestoreSaysWhatItGivesUpOfTheArchive(t *testing.T) {
 // The control lane has hashed the job's result, and nothing that is left gives it. So no history with those entries replays.
 func TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "of 10 acknowledged messages, the job has had 0")
+	knownbug.Fails(t, "acknowledged messages, the job has had")
 	s := loseAnInput(t)
 	s.restore()
 	s.wantEveryMessage()

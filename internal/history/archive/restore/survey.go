@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
 // survey is what the journal nodes answered at one time.
@@ -21,10 +22,6 @@ type survey struct {
 	answers  map[uint32]*historypb.StandResponse
 	// asked may include nodes that only the configuration names.
 	asked []uint32
-}
-
-func compareEntries(a, b *historypb.EntryId) int {
-	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
 }
 
 func majority(of []uint32) int { return len(of)/2 + 1 }
@@ -40,7 +37,7 @@ func undecided(a *historypb.StandResponse) bool { return a.GetRun() != 0 && a.Ge
 func (s survey) best(lane int) (best *historypb.StandResponse) {
 	for _, node := range s.those(undecided) {
 		log, rival := s.answers[node].Lanes[uint32(lane)], best.GetLanes()[uint32(lane)]
-		if cmp.Or(compareEntries(log.GetLast(), rival.GetLast()), cmp.Compare(rival.GetReleased().GetIndex(), log.GetReleased().GetIndex())) > 0 {
+		if cmp.Or(archive.CompareEntries(log.GetLast(), rival.GetLast()), cmp.Compare(rival.GetReleased().GetIndex(), log.GetReleased().GetIndex())) > 0 {
 			best = s.answers[node]
 		}
 	}

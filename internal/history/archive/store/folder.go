@@ -46,7 +46,7 @@ func (f *folder) read(ctx context.Context, key string, use func(*os.File) error)
 }
 
 func (f *folder) Read(ctx context.Context, key string, to io.Writer) error {
-	lent := &lentWriter{to: to}
+	lent := &lentWriter{ctx: ctx, to: to}
 	defer lent.takeBack()
 	return f.watchdog.try(ctx, func() error {
 		return f.read(ctx, key, func(file *os.File) error {
@@ -158,13 +158,15 @@ func (w watchedFile) Write(data []byte) (int, error) {
 
 // lentWriter keeps a call that was left behind from its caller's writer.
 type lentWriter struct {
-	mu sync.Mutex
-	to io.Writer
+	ctx context.Context
+	mu  sync.Mutex
+	to  io.Writer
 }
 
 func (l *lentWriter) Write(data []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	gotOn(l.ctx)
 	return l.to.Write(data)
 }
 

@@ -40,7 +40,7 @@ func tune(o *s3.Options) {
 	if built, ok := o.HTTPClient.(*awshttp.BuildableClient); ok {
 		o.HTTPClient = built.WithTransportOptions(func(t *http.Transport) { t.MaxIdleConnsPerHost = connections })
 	}
-	o.HTTPClient = promptClient{o.HTTPClient}
+	o.HTTPClient = promptClient{meteredClient{o.HTTPClient}}
 	// The SDK would log every read that comes without a checksum of the store's. All that is read has one of the archive's.
 	o.DisableLogOutputChecksumValidationSkipped = true
 	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
@@ -48,6 +48,22 @@ func tune(o *s3.Options) {
 			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("deleteUnseen", deleteUnseen), middleware.Before),
 			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("dateListing", dateListing), middleware.Before))
 	})
+}
+
+// meteredClient counts the bytes as they travel, since the library takes in a whole object before it sends any.
+type meteredClient struct{ s3.HTTPClient }
+
+func (c meteredClient) Do(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	if request.Body != nil && request.Body != http.NoBody {
+		request = request.WithContext(ctx)
+		request.Body = meteredBody{request.Body, ctx}
+	}
+	response, err := c.HTTPClient.Do(request)
+	if err == nil {
+		response.Body = meteredBody{response.Body, ctx}
+	}
+	return response, err
 }
 
 // promptClient limits each attempt at a read or a listing, so that the SDK's rests after a refusal do not count as silence.

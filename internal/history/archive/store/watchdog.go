@@ -107,6 +107,7 @@ func askWithin[T any](ctx context.Context, w *watchdog, patience int, call func(
 	for lingered := 0; lingered < lingerBeats; {
 		select {
 		case err := <-done:
+			gotOn(ctx)
 			return result, err
 		case <-time.After(beat):
 		}

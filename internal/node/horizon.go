@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/horizon"
 	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/journal/identity"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
@@ -32,7 +33,7 @@ type expiry struct {
 	mesh    *live.Node
 	history *keeper.Keeper
 	files   *files.Store
-	heeding gateway.Heeding
+	heeding *identity.Record
 
 	journaled atomic.Pointer[journalpb.GridHorizon]
 	stuck     atomic.Pointer[string]
@@ -54,8 +55,16 @@ func (e *expiry) start(ctx context.Context, api *gateway.Gateway, beside *sync.W
 		beside.Go(func() { api.HeedAmendments(ctx) })
 		beside.Go(func() { e.follow(ctx, api) })
 		beside.Go(func() { e.collect(ctx, api, collector) })
+	} else {
+		api.DoubtWithoutArchive(unsetArchive{e.heeding})
+		beside.Go(func() { api.BoundDoubt(ctx) })
 	}
 }
+
+// unsetArchive is the record of a node that runs without the setting, as in a recovery. Only a cluster that has had an archive has notices to miss.
+type unsetArchive struct{ *identity.Record }
+
+func (r unsetArchive) Unheeded() bool { return r.HadArchive() && r.Record.Unheeded() }
 
 // follow reads the archive's record when the node starts, and then only while the journal says that there will be a later one.
 func (e *expiry) follow(ctx context.Context, api *gateway.Gateway) {

@@ -11,4 +11,4 @@ A location that is set later is also named by one node, which writes no history 
 
 **Tests.** `TestAFoundingWaitsUntilEveryNodeSeesTheArchive`, `TestANewArchiveGetsNoHistoryBeneathAMount`, `TestNoArchiveBeginsBeneathAMountThatIsListedAndMissing`.
 
-**Limit.** Nodes on one machine share its mounts, so they cannot check each other. They only refuse a folder beneath a mount that `/etc/fstab` lists and that is missing, unless a deeper mount holds it. A name that was written beneath a mount stays there, and would mislead that node if the mount went away again, so the operator must delete it.
+**Limit.** Nodes on one machine share its mounts, so they cannot check each other. They only refuse a folder beneath a missing mount that `/etc/fstab`, a unit in `/etc/systemd/system` or a map of autofs lists, unless a deeper mount holds it. A mount that is made by hand or by a script is listed nowhere. Refusing every folder on the root or data file system would cover that, but would break each cluster on one machine that the manual allows. A name that was written beneath a mount stays there, and would mislead that node if the mount went away again, so the operator must delete it.

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
 // A job is in doubt while it may lack an unshare or a hold that a recovery has given up. An answer that
@@ -69,6 +70,24 @@ func (g *Gateway) DoubtUntilHeeded(record Heeding) {
 	g.known.doubts.present.Store(&doubt{through: unasked, replaced: make(chan struct{})})
 }
 
+// DoubtWithoutArchive is DoubtUntilHeeded for a node that cannot ask for the notices, so that a doubt lasts until it restarts.
+func (g *Gateway) DoubtWithoutArchive(record Heeding) {
+	g.DoubtUntilHeeded(record)
+	g.known.doubts.change(func(d *doubt) bool {
+		d.away = true
+		return false
+	})
+}
+
+// BoundDoubt takes the place of HeedAmendments on such a node. It returns once later jobs are beyond doubt.
+func (g *Gateway) BoundDoubt(ctx context.Context) {
+	for ; ctx.Err() == nil; history.Sleep(ctx, noticeRetry) {
+		if _, err := g.doubt(ctx); err == nil {
+			return
+		}
+	}
+}
+
 // change replaces the doubt, if there is one, by an edited copy, or by none if edit says that it is over.
 func (all *doubts) change(edit func(*doubt) (over bool)) {
 	all.mu.Lock()
@@ -105,7 +124,7 @@ func (g *Gateway) doubt(ctx context.Context) (*doubt, error) {
 // routingKey marks the context of a look-up whose caller is not shown the job's sharing and hold.
 type routingKey struct{}
 
-var errInDoubt = errors.New("since a recovery, this node has yet to repeat the unshares and holds that the archive has word of; try again, or if the archive is away, ask the job's owner")
+var errInDoubt = errors.New("since a recovery, this node has yet to repeat the unshares and holds that the archive has word of; try again, or if the archive is away or not set, ask the job's owner")
 
 // bars reports whether a job must be kept from a caller.
 func (d *doubt) bars(ctx context.Context, job *reprisev1.Job) bool {

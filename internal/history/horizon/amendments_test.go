@@ -185,6 +185,9 @@ func TestAnUnshareOutlastsAmendmentsThatAreMadeWithoutTheArchive(t *testing.T) {
 		putBack()
 		w.Archive = ""
 		w.startAcceptingLoss(true)
+		if _, err := w.Client.As("eve").RetryingFor(3*time.Second).Job(t.Context(), job); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("without the archive, the reader who was taken off gets %v", err)
+		}
 		for range 3 {
 			w.change(job, &reprisev1.AmendJobRequest{Tags: map[string]string{"tagged": rand.Text()}})
 		}

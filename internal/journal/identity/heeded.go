@@ -16,6 +16,12 @@ func (r *Record) Unheeded() bool {
 	return err != nil || string(lineage) != word(r.known.Name)
 }
 
+// HadArchive reports whether some node has seen any archive to be the cluster's, whatever is configured now.
+func (r *Record) HadArchive() bool {
+	known := r.introduction.Load()
+	return known.Archive != "" || isRestoreWord(known.Name.Lineage)
+}
+
 // NoteHeeded spares the node's later starts the wait for the archive.
 func (r *Record) NoteHeeded() error {
 	r.mu.Lock()

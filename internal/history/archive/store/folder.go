@@ -25,7 +25,7 @@ func (f *folder) Close() error     { return nil }
 
 func (f *folder) Make(ctx context.Context) error {
 	return f.watchdog.try(ctx, func() error {
-		if err := checkMounted(f.path, plannedMounts, presentMounts); err != nil {
+		if err := checkMounted(f.path, settingsFolder, presentMounts); err != nil {
 			return err
 		}
 		return disk.MakeDir(f.path)

@@ -28,7 +28,7 @@ All of this waits for semantics 6, since an earlier release would call such an a
 
 - A segment is archived when it closes. A log still lets it go only once it is hashed.
 - A chain that is over 32 epochs behind ends a segment after 5 s.
-- A replica of a data lane that has stood still for 2 s archives the rest of its log as a **tail**, with the files that its reachable holders name. Each further tail of one segment waits twice as long.
+- A replica of a data lane that has stood still for 2 s archives what its log has after the archive's last segment as a **tail**, with the files that its reachable holders name. That [needs nothing but the log](bugs/a-lone-replica-archived-no-tail.md). Each further tail of one segment waits twice as long.
 - If lane 0 is archived for over 4 s past the verified epoch, the restore's first node writes every lane out, and cuts only what rests on a lost entry. The plan has each lane's end, so that all nodes build the same logs. A recovery that goes back to the archive does the same. Every job is set back, as after any restore, so no command runs again.
 
 A tail includes entries that are not known to be committed. A follower learns of a commit one message late, and by then its crossings may be stamped elsewhere. But the lane may later go on with other entries. So
@@ -37,12 +37,15 @@ every stamp of a crossing from a tail's epochs is checked by running its sender,
 If every replica of the lane went down at once, there is no tail. The restore then **remakes** the lost epochs through the last settled one: markers and decisions from the grid, and digests from the cells, run with no input.
 They count only as far as they give the saved hashes, and their crossings balance. That covers a lane that is empty, idle, or driven by timers.
 
+If the lanes that fit lack the last verified epoch's hash, the restore [takes an earlier one](bugs/a-longer-archive-restored-less.md).
+
 Any other restore takes the old path. One path for all would lose a few epochs less, and would put every restore through the new code.
 
-Two more places compared histories by their verified epoch, which says nothing beside a stall:
+Three more places compared histories by their verified epoch, which says nothing beside a stall:
 
 - **A recovery** whose logs lack some archived segment [fits the archive too](bugs/a-recovery-preferred-a-log-to-a-longer-archive.md), and goes back to it if that gains a longer stretch than it costs.
-- **A new lineage** is [read as it began](bugs/a-second-restore-lost-the-stall.md) until it has archived again all that it kept of the stall.
+- **A new lineage** is [read as it began](bugs/a-second-restore-lost-the-stall.md) until each lane has archived again all that it kept of the stall, in segments or a tail.
+- **An ancestor** is [continued](bugs/the-horizon-deleted-an-abandoned-stall.md) only if its heir has the end of each lane.
 
 ## Results
 

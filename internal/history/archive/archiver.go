@@ -290,10 +290,33 @@ func (a *Archiver) noteEpoch() error {
 	return nil
 }
 
-// needsNoHashes reports whether a segment that begins under some rules is archived before it is verified. A committed switch
-// governs all that is unverified, since a stalled lane may hold back the hashes from before it.
-func needsNoHashes(lane *index.Lane, begins rules.Set) bool {
-	return begins.ArchivesUnverified() || begins.ArchivesByCell() && rules.InForce(lane.Journal.Topology()).ArchivesUnverified()
+// needsNoHashes reports whether what was written under some rules is archived and restored before it is verified, given the latest rules.
+// A committed switch governs all that is unverified, since a stalled lane may hold back the hashes from before it.
+func needsNoHashes(written, latest rules.Set) bool {
+	return written.ArchivesUnverified() || written.ArchivesByCell() && latest.ArchivesUnverified()
+}
+
+// awaitHashes waits for a segment's under the early rules, by which a divergence could still make carried bytes into recorded inputs. A switch ends the wait.
+func (a *Archiver) awaitHashes(ctx context.Context, segment *historypb.Summary) (history.Head, error) {
+	written, err := a.Index.RulesOf(ctx, segment)
+	needless := func() bool { return needsNoHashes(written, rules.InForce(a.Index.Journal.Topology())) }
+	if err != nil || needless() {
+		return history.Head{}, err
+	}
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	watch := time.AfterFunc(pollEvery, func() {
+		for waiting.Err() == nil && !needless() {
+			history.Sleep(waiting, pollEvery)
+		}
+		stop()
+	})
+	defer watch.Stop()
+	head, err := a.Await(waiting, model.Epoch(segment.End.Epoch))
+	if needless() {
+		return history.Head{}, nil
+	}
+	return head, err
 }
 
 func (a *Archiver) archive(ctx context.Context, number uint64) error {
@@ -301,12 +324,7 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	if err != nil {
 		return err
 	}
-	inForce, err := a.Index.RulesOf(ctx, segment)
-	// Until its epochs are verified, a divergence could still make carried bytes into recorded inputs. Later rules drop none.
-	var head history.Head
-	if err == nil && !needsNoHashes(a.Index, inForce) {
-		head, err = a.Await(ctx, model.Epoch(segment.End.Epoch))
-	}
+	head, err := a.awaitHashes(ctx, segment)
 	if err != nil {
 		return err
 	}

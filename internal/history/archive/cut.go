@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -25,6 +26,8 @@ type Cut struct {
 	// Ends holds each lane's last archived entry, and Times the time of its epoch.
 	Ends  []uint64
 	Times []int64
+	// wholes holds the last epoch that each lane's segments have whole, with its digests or its hash.
+	wholes []uint64
 	// Lag is set if some lane ends so long before the hashes, or the control lane so long before another, that the rest of it must be missing.
 	Lag error
 	// Overhangs says that the control lane goes on for long after Epoch, as it does while another is stalled.
@@ -62,8 +65,10 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		// An epoch is known to be whole only once the next has begun.
 		whole := min(at.GetVerifiedEpoch(), max(min(at.GetEpoch(), shared), 1)-1)
 		if model.LaneID(lane) == model.ControlLane {
-			cut.Epoch = model.Epoch(at.GetChainedEpoch())
+			whole = min(whole, at.GetChainedEpoch())
+			cut.Epoch = model.Epoch(whole)
 		}
+		cut.wholes = append(cut.wholes, max(whole, config.AfterEpoch))
 		cut.Epoch, cut.Ends = min(cut.Epoch, model.Epoch(max(whole, config.AfterEpoch))), append(cut.Ends, at.GetIndex())
 		cut.Times = append(cut.Times, at.GetTime())
 	}
@@ -78,18 +83,36 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 	if err != nil && !IsLoss(err) {
 		return Cut{}, err
 	}
-	cut.Overhangs = err == nil && rules.Of(next).ArchivesUnverified() && time.Duration(ends[model.ControlLane].GetTime()-int64(next.Time)) > leastOverhang
+	last, _ := rules.For(topology.GetSemantics()) // Unknown rules are refused when they are run.
+	cut.Overhangs = err == nil && needsNoHashes(rules.Of(next), last) && time.Duration(ends[model.ControlLane].GetTime()-int64(next.Time)) > leastOverhang
 	return cut, nil
 }
 
-// lacks reports whether some lane ends before the entry that is given for it.
-func (c Cut) lacks(entries []uint64) bool {
-	for lane, entry := range entries {
-		if lane >= len(c.Ends) || c.Ends[lane] < entry {
-			return true
+// hasAgain reports whether a lineage has archived all that it began with. After a recovery or a restore each lane inherits only the segments that
+// its log lacks, and takes a while to archive the rest. One that stalls meanwhile has that in its tail, which begins where its log does.
+func (a *Archive) hasAgain(ctx context.Context, cut Cut, extent []uint64, epoch uint64, kept []uint64) (bool, error) {
+	if len(kept) > len(cut.Ends) || cut.Epoch < model.Epoch(epoch) && !slices.Contains(cut.wholes, uint64(cut.Epoch)) {
+		return false, nil
+	}
+	for lane, whole := range cut.wholes {
+		var entry uint64
+		if lane < len(kept) {
+			entry = kept[lane]
+		}
+		if whole >= epoch && cut.Ends[lane] >= entry {
+			continue
+		} else if !cut.Overhangs || lane >= len(extent) {
+			return false, nil
+		} else if tail, err := a.BestTail(ctx, model.LaneID(lane), extent[lane]); tail == nil || tail.Index < entry {
+			return false, err
 		}
 	}
-	return false
+	return true, nil
+}
+
+// AsBegun names a lineage as it was when its origin was written.
+func AsBegun(at, origin *historypb.Origin) *historypb.Origin {
+	return &historypb.Origin{Lineage: at.Lineage, Epoch: origin.Epoch, Extent: origin.Extent, AsBegun: true, Lost: at.Lost}
 }
 
 // hashedEnd returns the time of the last epoch that the control lane has hashed. Every lane has got that far, even one that then stalled.
@@ -171,11 +194,14 @@ func (a *Archive) latest(ctx context.Context) (*historypb.Origin, error) {
 		cut, err = a.CutAt(ctx, latest.Extent)
 		latest.Epoch = uint64(cut.Epoch)
 	}
-	// After a recovery or a restore each lane inherits only the segments that its log lacks, and takes a while to archive the rest again.
-	behind := max(returned.GetEpoch(), origin.GetEpoch()) > latest.Epoch || cut.lacks(origin.GetKept())
-	if behind && (err == nil || errors.Is(err, ErrEmpty)) {
-		began := cmp.Or(returned, origin)
-		return &historypb.Origin{Lineage: a.Lineage(), Epoch: began.Epoch, Extent: began.Extent, Forks: returned.GetForks(), AsBegun: returned == nil, Lost: a.lost}, nil
+	if epoch := max(returned.GetEpoch(), origin.GetEpoch()); epoch > 0 && (err == nil || errors.Is(err, ErrEmpty)) {
+		if again, err := a.hasAgain(ctx, cut, latest.Extent, epoch, origin.GetKept()); err != nil {
+			return nil, err
+		} else if !again {
+			began := AsBegun(latest, cmp.Or(returned, origin))
+			began.Forks, began.AsBegun = returned.GetForks(), returned == nil
+			return began, nil
+		}
 	}
 	for lane := range latest.Extent {
 		forks, err := a.forksOf(ctx, model.LaneID(lane))

@@ -109,12 +109,12 @@ func (a *Archive) Lineages(ctx context.Context) ([]Lineage, error) {
 		}
 		all[i] = l
 	}
-	readers := make([]func(model.Epoch) (model.Hash, error), len(all))
+	views := make([]view, len(all))
 	for i := range all {
 		kept, at, err := OpenAt(ctx, a.location, &historypb.Origin{Lineage: ids[i]})
 		if err == nil {
 			defer kept.Close()
-			readers[i] = func(epoch model.Epoch) (model.Hash, error) { return kept.HashOf(ctx, at, epoch) }
+			views[i] = view{kept, at}
 			err = kept.describeEnd(ctx, at, &all[i])
 		}
 		all[i].Problem = err
@@ -125,9 +125,9 @@ func (a *Archive) Lineages(ctx context.Context) ([]Lineage, error) {
 		for at, left := slices.Index(ids, heir.Parent), len(all); at >= 0 && left > 0; at, left = slices.Index(ids, all[at].Parent), left-1 {
 			if ancestor := &all[at]; errors.Is(ancestor.Problem, ErrEmpty) {
 				ancestor.Leaf = false
-			} else if ancestor.Leaf && ancestor.Problem == nil && ancestor.Epoch <= heir.Epoch {
-				hash, err := readers[i](ancestor.Epoch)
-				if ancestor.Leaf = err != nil || hash != ancestor.Hash; IsLoss(err) {
+			} else if ancestor.Leaf && ancestor.Problem == nil && heir.Problem == nil && uint64(ancestor.Epoch) <= max(uint64(heir.Epoch), heir.Origin.Epoch) {
+				continues, err := views[i].continues(ctx, views[at], *ancestor)
+				if ancestor.Leaf = err != nil || !continues; IsLoss(err) {
 					passed[heir.ID] = append(passed[heir.ID], ancestor.ID)
 				}
 			}

@@ -55,27 +55,44 @@ func (a *Archive) Board(cluster Cluster, scope string) *Board {
 	return &Board{archive: a, cluster: cluster, folder: fmt.Sprintf("%s%016x/", noticesPrefix, model.Checksum([]byte(scope))), held: map[string]proto.Message{}}
 }
 
-// Revocations returns the tokens that the archive has notices of. It takes those of every scope, since the configuration may be lost.
-func (a *Archive) Revocations(ctx context.Context) (tokens []*journalpb.Token, _ error) {
+// Revocations returns the tokens that the archive has notices of.
+func (a *Archive) Revocations(ctx context.Context) ([]*journalpb.Token, error) {
+	return noticesOfAll[journalpb.Token](ctx, a, "token-")
+}
+
+// Refusals returns the archive's notices of removed nodes and revoked keys.
+func (a *Archive) Refusals(ctx context.Context) ([]*journalpb.Topology, error) {
+	notices, err := noticesOfAll[journalpb.Topology](ctx, a, "refusals-")
+	for _, notice := range notices {
+		notice.Lineage = cmp.Or(notice.Lineage, Root)
+	}
+	return notices, err
+}
+
+// noticesOfAll returns those of one kind. It takes those of every scope, since the configuration may be lost.
+func noticesOfAll[T any, Notice interface {
+	*T
+	proto.Message
+}](ctx context.Context, a *Archive, kind string) (notices []Notice, _ error) {
 	scopes, err := a.list(ctx, noticesPrefix)
 	for _, scope := range scopes {
-		prefix := noticesPrefix + scope + "/token-"
+		prefix := noticesPrefix + scope + "/" + kind
 		ids, err := a.list(ctx, prefix)
 		if err != nil {
 			return nil, err
 		}
 		for _, id := range ids {
-			token := new(journalpb.Token)
-			if err := a.readMessage(ctx, prefix+id, token); errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
-				slog.Warn("the notice of a revocation cannot be read; check that the restored cluster lists the token as revoked", "token", id)
+			notice := Notice(new(T))
+			if err := a.readMessage(ctx, prefix+id, notice); errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
+				slog.Warn("the notice of a revocation or a removal cannot be read; check that the restored cluster has it", "notice", kind+id)
 			} else if err != nil {
 				return nil, a.unreadable(err)
 			} else {
-				tokens = append(tokens, token)
+				notices = append(notices, notice)
 			}
 		}
 	}
-	return tokens, err
+	return notices, err
 }
 
 // InheritRevocations posts those of the archive that a cluster is restored from, whose history may lack them.

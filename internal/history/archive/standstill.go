@@ -120,10 +120,10 @@ func (s *standstill) cover(ctx context.Context, last *historypb.EntryId) error {
 		return err
 	}
 	// A replica that is merely cut off or behind has nothing to add.
-	if err = errOtherTail; last.Index > start.GetIndex() && s.Index.Journal.First(lane) <= start.GetIndex()+1 {
+	if err = errOtherEntries; last.Index > start.GetIndex() && s.Index.Journal.First(lane) <= start.GetIndex()+1 {
 		err = s.checkFollows(ctx, segments)
 	}
-	if errors.Is(err, errOtherTail) {
+	if errors.Is(err, errOtherEntries) {
 		s.tailed.Store(0)
 	} else if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (s *standstill) secure(ctx context.Context, segments uint64, start *history
 	return s.secureFiles(ctx, start, last)
 }
 
-// checkFollows returns errOtherTail unless the log leads through the end of so many segments. It compares the last seal,
+// checkFollows returns errOtherEntries unless the log leads through the end of so many segments. It compares the last seal,
 // whose time tells runs apart, and the entries that are not known to be committed.
 func (s *standstill) checkFollows(ctx context.Context, segments uint64) error {
 	if segments == 0 {

@@ -51,6 +51,18 @@ type stillLane struct {
 	refused atomic.Uint64
 	cause   error
 	stop    func()
+	// semantics is that of the topology.
+	semantics atomic.Uint32
+}
+
+// switching is a journal whose topology has a lane's semantics.
+type switching struct {
+	*historytest.Journal
+	semantics *atomic.Uint32
+}
+
+func (j switching) Topology() *journalpb.Topology {
+	return &journalpb.Topology{Semantics: j.semantics.Load()}
 }
 
 func newStillLane(t *testing.T, semantics uint32, refused uint64, cause error) *stillLane {
@@ -60,6 +72,7 @@ func newStillLane(t *testing.T, semantics uint32, refused uint64, cause error) *
 	l.entries = historytest.NewScriptUnder(semantics, 1, 1, lastEpoch, 50).Entries
 	l.disk.SetCapacity(1 << 40)
 	l.refused.Store(refused)
+	l.semantics.Store(semantics)
 	t.Cleanup(func() { l.stop() })
 	return l
 }
@@ -71,12 +84,15 @@ func (l *stillLane) start(committed int) {
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	journal := historytest.NewJournal(&journalpb.Topology{Semantics: rules.Latest().Version()})
+	journal := switching{historytest.NewJournal(new(journalpb.Topology)), &l.semantics}
 	journal.Append(1, l.entries[:committed]...)
 	l.Archiver = &Archiver{
 		Archive: kept, Self: model.NodeOf(model.Journal, 1), KeepLocal: time.Hour, Log: entryLog(l.entries),
 		Index: index.New(index.Config{Lane: 1, Journal: journal, FS: l.disk, Log: slog.New(slog.DiscardHandler), Archive: kept}),
-		Await: func(context.Context, model.Epoch) (history.Head, error) { return history.Head{}, history.ErrBehind },
+		Await: func(ctx context.Context, _ model.Epoch) (history.Head, error) {
+			<-ctx.Done()
+			return history.Head{}, ctx.Err()
+		},
 		SecureFiles: func(_ context.Context, segment *historypb.Summary) ([]string, error) {
 			if segment.Number >= l.refused.Load() || segment.End.Index == 0 {
 				return nil, l.cause
@@ -205,6 +221,8 @@ func TestALaneThatStalledBeforeASwitchIsArchivedByTheNewRules(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l := newStillLane(t, before, releasable, nil)
 			l.start(len(l.entries))
+			l.semantics.Store(rules.Latest().Version())
+			time.Sleep(2 * stalledAfter)
 			l.wantWhole(releasable)
 		})
 	}

@@ -35,7 +35,7 @@ const (
 // tailName gives the number of the segment that a tail begins, and the term and the index of its last entry.
 var tailName = regexp.MustCompile(`^(\d{12})\.(?:fork-\d+\.)?tail-(\d+)-(\d+)$`)
 
-var errOtherTail = errors.New("the lane went on with other entries")
+var errOtherEntries = errors.New("the lane went on with other entries")
 
 // tailObject is one tail in a lineage.
 type tailObject struct {
@@ -116,14 +116,14 @@ func (a *Archive) BestTail(ctx context.Context, lane model.LaneID, segments uint
 			return t.last, nil
 		} else if t.last.Index <= end.GetIndex() {
 			continue
-		} else if err := a.checkOverlap(ctx, lane, t, segments); !errors.Is(err, errOtherTail) && !IsLoss(err) {
+		} else if err := a.checkOverlap(ctx, lane, t, segments); !errors.Is(err, errOtherEntries) && !IsLoss(err) {
 			return t.last, err
 		}
 	}
 	return nil, nil //nolint:nilnil // Most lanes have none.
 }
 
-// checkOverlap returns errOtherTail unless a tail has the very entries of the last of so many segments.
+// checkOverlap returns errOtherEntries unless a tail has the very entries of the last of so many segments.
 func (a *Archive) checkOverlap(ctx context.Context, lane model.LaneID, t tailObject, segments uint64) error {
 	segment, err := a.Summary(ctx, lane, segments-1)
 	if err != nil {
@@ -137,11 +137,11 @@ func (a *Archive) checkOverlap(ctx context.Context, lane model.LaneID, t tailObj
 	})
 }
 
-// checkEntry returns errOtherTail if a segment has another entry at an index.
+// checkEntry returns errOtherEntries if a segment has another entry at an index.
 func (a *Archive) checkEntry(ctx context.Context, segment *historypb.Summary, index uint64, entry []byte) error {
 	archived, err := a.ReadEntries(ctx, model.LaneID(segment.Lane), segment.Number, index, index+1)
 	if err == nil && !bytes.Equal(archived[0], entry) {
-		return errOtherTail
+		return errOtherEntries
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
@@ -24,6 +26,8 @@ const (
 	claimLag = 3 * piecePatience
 	// A job that needs its files is asked about again after awaitedFor.
 	awaitedFor = time.Minute
+	// sparePatience is for a node that has just been silent, and is not needed.
+	sparePatience = 50 * time.Millisecond
 )
 
 // Secure archives the files that were claimed during a segment, which is archived next. So a restore has every file that its history says was saved.
@@ -32,18 +36,10 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 	span := &historypb.ClaimSpan{Lane: segment.Lane, From: segment.Start.GetTime() - int64(claimLag), Through: segment.End.GetTime()}
 	topology := s.config.Topology()
 	nodes, holders := topology.GetNodes(), holdersIn(topology, segment.Lane) // One that has left the lane may not have handed over yet.
-	lists := make([]*historypb.FileClaims, len(nodes))
-	var asking sync.WaitGroup
-	for i, node := range nodes {
-		asking.Go(func() { lists[i], _ = ask(ctx, s, model.NodeID(node.Id), questionPatience, "Span", s.span, span) })
-	}
-	asking.Wait()
-	named, answers := map[string]bool{}, 0
+	lists, answers := s.askSpan(ctx, span, nodes, holders)
+	named := map[string]bool{}
 	var uploads []upload
-	for i, list := range lists {
-		if list != nil && slices.Contains(holders, nodes[i].Id) {
-			answers++
-		}
+	for _, list := range lists {
 		for _, c := range list.GetClaims() {
 			for _, u := range uploadsOf(c) {
 				if !named[u.key()] {
@@ -65,11 +61,40 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 	if err != nil {
 		return nil, err
 	}
-	// Half of an even number are enough, as each majority has one of them.
-	if 2*answers < len(holders) {
+	if !speakForAll(answers, holders) {
 		return nil, fmt.Errorf("only %d of lane %d's %d replicas %w", answers, segment.Lane, len(holders), archive.ErrFewHolders)
 	}
 	return slices.Sorted(maps.Keys(named)), nil
+}
+
+// speakForAll reports whether so many holders have every file between them. Half of an even number do, as each majority has one of them.
+func speakForAll(answers int, holders []uint32) bool { return 2*answers >= len(holders) }
+
+// askSpan returns the nodes' lists, and how many are from holders. It waits for a node that has just been silent only if it needs that one, or a backlog would take a second for each segment.
+func (s *Store) askSpan(ctx context.Context, span *historypb.ClaimSpan, nodes []*journalpb.JournalNode, holders []uint32) ([]*historypb.FileClaims, int) {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	var (
+		lists          = make([]*historypb.FileClaims, len(nodes))
+		awaited, spare sync.WaitGroup
+		answers        atomic.Int64
+	)
+	for i, node := range nodes {
+		asking := &awaited
+		if s.avoids(model.NodeID(node.Id)) {
+			asking = &spare
+		}
+		asking.Go(func() {
+			if lists[i], _ = ask(ctx, s, model.NodeID(node.Id), questionPatience, "Span", s.span, span); lists[i] != nil && slices.Contains(holders, node.Id) {
+				answers.Add(1)
+			}
+		})
+	}
+	if awaited.Wait(); speakForAll(int(answers.Load()), holders) {
+		defer time.AfterFunc(sparePatience, leave).Stop()
+	}
+	spare.Wait()
+	return lists, int(answers.Load())
 }
 
 // archiveFile returns once it has read all of a file from the archive, and writes what it finds missing or damaged. It passes over one that has expired.

@@ -32,6 +32,9 @@ func (r *Recovery) carryOut(ctx context.Context, plan *historypb.RecoveryPlan) e
 			return err
 		}
 		defer from.Close()
+		if err := from.follow(ctx, plan); err != nil {
+			return err
+		}
 		return stage(r.FS, plan, func(log *wal.Log) (bool, error) { return true, from.rebuilder(plan, r.Node).writeLog(ctx, log) })
 	}
 	stray := holds(r.own) && r.Cluster.Lineage() != plan.Parent

@@ -10,9 +10,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 )
 
-// usualLoss is more than a restore gives up of a lane because the others' segments end elsewhere.
-const usualLoss = 10 * time.Second
-
 // Unverified says how far each lane goes on after the hashes, from the control lane.
 type Unverified struct {
 	Lanes []LaneEnd `json:"lanes"`
@@ -70,7 +67,7 @@ func givenUp(cut archive.Cut, end End) *GivenUp {
 		if end.Unverified != nil && end.Unverified.Lanes[lane].Epoch > 0 {
 			restored = end.Unverified.Lanes[lane].Time
 		}
-		if at := time.Unix(0, archived); at.Sub(restored) > usualLoss {
+		if at := time.Unix(0, archived); at.Sub(restored) > archive.UsualLoss {
 			lanes = append(lanes, ArchivedEnd{model.LaneID(lane), at})
 		}
 	}

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,25 +38,21 @@ func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.
 	if err != nil {
 		return nil, err
 	}
-	if l.First(l.lane) > 1 && request.Last < l.Last(l.lane) && !l.startsFrom(files, append(lasting, books.Lasting...)) {
+	if lasting = append(lasting, books.Lasting...); l.First(l.lane) > 1 && request.Last < l.Last(l.lane) && !l.startsFrom(files, lasting) {
 		return &historypb.ExamineResponse{Stranded: true}, nil
 	}
-	senders := map[int]map[model.CellID]bool{}
+	senders, oldest := map[int]map[model.CellID]bool{}, map[int]model.Epoch{}
 	for in := range model.Inputs(request.Stamps) {
 		from := model.CellID(in.Source)
 		if senders[from.Shard()] == nil {
-			senders[from.Shard()] = map[model.CellID]bool{}
+			senders[from.Shard()], oldest[from.Shard()] = map[model.CellID]bool{}, in.Epoch
 		}
-		senders[from.Shard()][from] = true
+		senders[from.Shard()][from], oldest[from.Shard()] = true, min(oldest[from.Shard()], in.Epoch)
 	}
 	answer, sent := new(historypb.ExamineResponse), sentMarks{}
 	for number, cells := range senders {
 		run := rerun{l, packs.Files{FS: files, Lane: l.lane}, number, func(id model.CellID) bool { return cells[id] }, request.Last, sent}
-		err := run.from(ctx, books.Checkpoints[number])
-		if err != nil && books.Lasting[number] != books.Checkpoints[number] {
-			err = run.from(ctx, books.Lasting[number])
-		}
-		if err != nil {
+		if err := run.fromBefore(ctx, oldest[number], append(slices.Clip(lasting), books.Checkpoints[number])); err != nil {
 			answer.Trouble = fmt.Sprintf("shard %d: %v", number, err)
 		}
 	}
@@ -128,6 +125,25 @@ type rerun struct {
 	runs  func(model.CellID) bool
 	last  uint64
 	sink  shard.Sink
+}
+
+// fromBefore starts at the latest of some checkpoints that will do, and that comes before an epoch. What was sent before a checkpoint is not sent again after it.
+func (r rerun) fromBefore(ctx context.Context, epoch model.Epoch, refs []*journalpb.CheckpointRef) (first error) {
+	// mostTried bounds the work if it is the cells that cannot be run.
+	const mostTried = 3
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref *journalpb.CheckpointRef) bool {
+		return ref == nil || int(ref.Shard) != r.shard || ref.Epoch >= uint64(epoch)
+	})
+	slices.SortStableFunc(refs, func(a, b *journalpb.CheckpointRef) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	refs = append(slices.Compact(refs), nil)
+	for _, ref := range refs[:min(len(refs), mostTried)] {
+		err := r.from(ctx, ref)
+		if err == nil {
+			return nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return first
 }
 
 // from starts at a checkpoint, or with nil, at the start of the lane.

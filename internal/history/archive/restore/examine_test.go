@@ -76,6 +76,12 @@ func examineRally(t *testing.T, ballast, exchanges int) {
 	if ref := books.Checkpoints[sender.Shard()]; ref == nil || (ref.Layout != nil) != (ballast > 0) {
 		t.Fatalf("the checkpoint before entry %d is %v", cause, ref)
 	}
+	// The stamps of a stalled lane's tail may be from before its latest checkpoint.
+	first, _ := lastStamp(t, log, answer.Cell, 1)
+	both := &historypb.ExamineRequest{Lane: uint32(sender.Lane()), Last: log.Last(sender.Lane()), Stamps: answer.Append(first.Append(nil))}
+	if got, err := restore.Examine(t.Context(), log, files, both); err != nil || got.Trouble != "" || len(got.Orphans) > 0 {
+		t.Errorf("with the first stamp too: %v, %v", got, err)
+	}
 	for last, orphans := range map[uint64]int{cause - 1: 1, endOf(t, log, sender.Lane(), answer.Epoch): 0} {
 		request := &historypb.ExamineRequest{Lane: uint32(sender.Lane()), Last: last, Stamps: answer.Append(nil)}
 		if got, err := restore.Examine(t.Context(), log, files, request); err != nil || got.Trouble != "" || len(got.Orphans) != orphans {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
@@ -135,6 +137,33 @@ func TestNoLaneIsCutBeforeTheCheckpointThatItStartsFrom(t *testing.T) {
 		topology := &journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {AfterEpoch: 4}}}
 		if _, err := fit(t.Context(), topology, 0, oneLog{log}); !errors.Is(err, test.want) {
 			t.Errorf("a cut %s: got %v, want %v", name, err, test.want)
+		}
+	}
+}
+
+// Lane 2 has stalled and returned. The archive has its digests through epoch 2, whose hash was saved with that of epoch 3.
+func TestLanesThatFitOnlyWithoutTheLastHashAreVerifiedThroughAnEarlierEpoch(t *testing.T) {
+	digests := func(through uint64) model.Input {
+		return model.Input{Kind: model.KindDigests, Body: model.Marshal(&journalpb.Digests{FromEpoch: 1, ThroughEpoch: through})}
+	}
+	hashes := func(from uint64, count int) model.Input {
+		return model.Input{Kind: model.KindHashes, Body: model.Marshal(&journalpb.Hashes{FromEpoch: from, Hashes: make([]byte, 32*count)})}
+	}
+	for stall, want := range map[time.Duration]error{time.Minute: endsEarlier(1), time.Millisecond: errNoFit} {
+		late := model.Seal{Epoch: 4, Time: model.Time(stall), Lanes: 2, Semantics: 2}.Input(model.KindSeal)
+		log := logOf(t, [][]model.Input{
+			{seal(1, 0), seal(2, 0), hashes(1, 1), seal(3, 0), late, hashes(2, 2)},
+			{seal(1, 0), seal(2, 0), seal(3, 0), late, digests(3)},
+			{seal(1, 0), seal(2, 0), seal(3, 0), digests(2)},
+		}, []uint64{6, 5, 4})
+		ends, err := fit(t.Context(), &journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}, {}}}, 0, oneLog{log})
+		check(t, err)
+		tried := &trial{log: log, source: &source{Archived: &keeper.Archived{End: 2}, lanes: []lanePlan{{id: 0, cut: 4}, {id: 1, cut: 3}, {id: 2, cut: 3}}}}
+		if err := tried.checkEnd(ends); !errors.Is(err, want) {
+			t.Errorf("after a stall of %v: %v, want %v", stall, err, want)
+		}
+		if tried.End = 1; tried.checkEnd(ends) != nil {
+			t.Errorf("through epoch 1: %v", tried.checkEnd(ends))
 		}
 	}
 }

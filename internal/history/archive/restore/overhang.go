@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
@@ -61,10 +64,37 @@ func (s *source) segments(lane model.LaneID) uint64 {
 }
 
 // overhangs returns what each lane keeps beyond the last verified epoch, or nil if the lanes end with that. If partial is set, it does without objects that are lost.
-func (s *source) overhangs(ctx context.Context, partial bool, log *slog.Logger) (_ []*historypb.Overhang, err error) {
+// It leaves the source at the end that goes with them, which may be an earlier one.
+func (s *source) overhangs(ctx context.Context, partial bool, log *slog.Logger) ([]*historypb.Overhang, error) {
 	if !s.Cut.Overhangs {
 		return nil, nil
 	}
+	overhangs, err := s.try(ctx, partial, log)
+	for earlier, found := errors.AsType[endsEarlier](err); found; earlier, found = errors.AsType[endsEarlier](err) {
+		if err = s.endWith(ctx, model.Epoch(earlier)); archive.IsLoss(err) || errors.Is(err, history.ErrExpired) {
+			err = errNoFit
+		} else if err == nil {
+			overhangs, err = s.try(ctx, partial, log)
+		}
+	}
+	if errors.Is(err, errNoFit) || errors.Is(err, errLetGo) || partial && archive.IsLoss(err) {
+		overhangs, err = nil, s.endWith(ctx, s.Cut.Epoch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A new lineage whose tails have not borne out as much as it began with still has that.
+	origin, err := s.Archive().Origin(ctx)
+	if err != nil || s.At.AsBegun || uint64(s.End) >= origin.GetEpoch() || len(overhangs) > 0 && overhangs[model.ControlLane].Last.Epoch > origin.Epoch {
+		return overhangs, err
+	}
+	if err := s.reopen(ctx, archive.AsBegun(s.At, origin)); err != nil {
+		return nil, err
+	}
+	return s.overhangs(ctx, partial, log)
+}
+
+func (s *source) try(ctx context.Context, partial bool, log *slog.Logger) (_ []*historypb.Overhang, err error) {
 	if err := s.files.RemoveAll(trialFolder); err != nil {
 		return nil, err
 	}
@@ -73,14 +103,12 @@ func (s *source) overhangs(ctx context.Context, partial bool, log *slog.Logger) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, t.log.Close(), s.files.RemoveAll(trialFolder)) }()
-	if err = t.run(ctx, partial); errors.Is(err, errNoFit) || errors.Is(err, errLetGo) || partial && archive.IsLoss(err) {
-		return nil, nil
-	}
+	err = t.run(ctx, partial)
 	return t.overhangs, err
 }
 
-// keptOf returns the last entry that each lane keeps of its archived segments, given their ends and its own.
-func keptOf[Last interface{ GetIndex() uint64 }, End interface{ GetLast() Last }](archived []uint64, ends []End) (kept []uint64) {
+// keptOf returns the last entry that each log keeps of its lane's archived segments, given their ends.
+func keptOf(archived []uint64, ends []*historypb.ReachResponse) (kept []uint64) {
 	for lane := range min(len(archived), len(ends)) {
 		kept = append(kept, min(archived[lane], ends[lane].GetLast().GetIndex()))
 	}
@@ -116,6 +144,16 @@ func (r *Recovery) checkOverhang(ctx context.Context, b backup, logs []*historyp
 
 var errNoFit = errors.New("the lanes do not fit together after their last verified epoch")
 
+// endsEarlier says that the lanes fit together only as logs that are verified through that epoch, as when a stall's backlog was being archived.
+type endsEarlier model.Epoch
+
+func (e endsEarlier) Error() string {
+	return fmt.Sprintf("the lanes that fit together are verified only through epoch %d", uint64(e))
+}
+
+// leastGain is what is worth giving up verified epochs for.
+const leastGain = 2 * time.Second
+
 // trial is all that an archive has of each lane, as logs.
 type trial struct {
 	*source
@@ -150,7 +188,7 @@ func (t *trial) run(ctx context.Context, partial bool) error {
 	}
 	ends, err := fit(ctx, t.Topology, whole, t)
 	if err == nil {
-		err = t.checkHashed(ends[model.ControlLane].Last.Index)
+		err = t.checkEnd(ends)
 	}
 	for lane := 0; err == nil && lane < len(ends); lane++ {
 		err = t.keep(model.LaneID(lane), ends[lane].Last.Index)
@@ -222,31 +260,54 @@ func (t *trial) examine(ctx context.Context, request *historypb.ExamineRequest) 
 	return laneLog{t.log, model.LaneID(request.Lane)}.examine(ctx, t.folder, request)
 }
 
-// checkHashed fails if the control lane, ending with an entry, would lack the hash of the last verified epoch. That may share its entry with later ones.
-func (t *trial) checkHashed(last uint64) error {
-	limits := &historypb.ReachRequest{HashOf: uint64(t.End)}
-	for entry, err := range t.log.Range(model.ControlLane, t.log.First(model.ControlLane), last+1) {
-		if err != nil {
-			return err
-		}
-		if step, err := readStep(entry.Data, limits, nil); err != nil || step.hash != nil {
-			return err
+// checkEnd fails unless logs with those ends have the last verified epoch, its hash and the checkpoints before it.
+// Its error is an endsEarlier if they gain more after that epoch than they lose before it.
+func (t *trial) checkEnd(ends []*historypb.ReachResponse) error {
+	verified, err := t.hashedThrough(ends[model.ControlLane].Last.Index)
+	gain, cost := time.Duration(0), leastGain
+	for _, plan := range t.lanes {
+		end, log := ends[plan.id], laneLog{t.log, plan.id}
+		last, unread := log.sealThrough(end.Last.Index)
+		cut, uncut := log.sealThrough(plan.cut)
+		beyond := time.Duration(last.Time - cut.Time)
+		err = cmp.Or(err, unread, uncut)
+		verified, gain, cost = min(verified, max(end.Epoch, 1)-1), max(gain, beyond), max(cost, -beyond)
+		for _, ref := range plan.starts {
+			if slices.ContainsFunc(ref.GetIndexes(), func(at uint64) bool { return at > end.Last.Index }) {
+				verified = min(verified, ref.Epoch-1)
+			}
 		}
 	}
-	return errNoFit
-}
-
-// keep ends a lane's overhang with an entry. It fails if that would keep less than a cut at the last verified epoch does.
-func (t *trial) keep(id model.LaneID, last uint64) error {
-	plan, overhang := t.lane(id), t.overhangs[id]
-	if last < plan.cut {
+	switch {
+	case err != nil || verified >= uint64(t.End):
+		return err
+	case verified == 0 || gain <= cost:
 		return errNoFit
 	}
-	for _, ref := range plan.starts {
-		if slices.ContainsFunc(ref.GetIndexes(), func(at uint64) bool { return at > last }) {
-			return errNoFit
+	return endsEarlier(verified)
+}
+
+// hashedThrough returns the last epoch whose hash the control lane has, if it ends with an entry.
+func (t *trial) hashedThrough(last uint64) (uint64, error) {
+	for ; last >= t.log.First(model.ControlLane); last-- {
+		entries, err := t.log.Entries(model.ControlLane, last, last+1, 1)
+		if err != nil {
+			return 0, err
+		}
+		if step, err := readStep(entries[0].Data, new(historypb.ReachRequest), nil); err != nil || step.chained > 0 {
+			return step.chained, err
 		}
 	}
+	books, err := ledger.Load(model.ControlLane, t.log.Snapshot(model.ControlLane).Data)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(books.Chained), nil
+}
+
+// keep ends a lane's overhang with an entry.
+func (t *trial) keep(id model.LaneID, last uint64) error {
+	overhang := t.overhangs[id]
 	seal, err := laneLog{t.log, id}.sealThrough(last)
 	overhang.Last = &historypb.Position{Index: last, Epoch: uint64(seal.Epoch), Time: int64(seal.Time)}
 	overhang.Remade = overhang.Remade[:max(last, t.ends[id])-t.ends[id]]

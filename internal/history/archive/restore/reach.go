@@ -122,6 +122,7 @@ type step struct {
 	beyond     bool
 	seal       model.Seal
 	verified   uint64
+	chained    uint64
 	marks      []mark
 	edge, hash []byte
 	unbalanced []*journalpb.Divergence
@@ -155,7 +156,8 @@ func readStep(entry []byte, limits *historypb.ReachRequest, orphans map[uint64]b
 			var hashes journalpb.Hashes
 			err = proto.Unmarshal(in.Body, &hashes)
 			each := model.SplitHashes(hashes.Hashes)
-			s.beyond = s.beyond || hashes.FromEpoch+uint64(len(each))-1 > limits.Chained
+			s.chained = hashes.FromEpoch + uint64(len(each)) - 1
+			s.beyond = s.beyond || s.chained > limits.Chained
 			if at := limits.HashOf - hashes.FromEpoch; at < uint64(len(each)) {
 				s.hash = each[at][:]
 			}

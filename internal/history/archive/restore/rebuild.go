@@ -43,16 +43,54 @@ func openSource(ctx context.Context, location string, at *historypb.Origin, file
 		return nil, err
 	}
 	from := &source{Archived: old, files: files}
-	for lane, config := range old.Topology.Lanes {
-		if config.AfterEpoch < uint64(old.End) {
-			plan, err := planLane(ctx, old.Index(model.LaneID(lane)), old.End)
-			if err != nil {
-				return nil, errors.Join(err, old.Close())
-			}
-			from.lanes = append(from.lanes, plan)
-		}
+	if err := from.endWith(ctx, old.End); err != nil {
+		return nil, errors.Join(err, old.Close())
 	}
 	return from, nil
+}
+
+// endWith takes an epoch for the last verified one.
+func (s *source) endWith(ctx context.Context, end model.Epoch) error {
+	s.End, s.At, s.lanes = end, proto.CloneOf(s.At), nil
+	s.At.Epoch = uint64(end)
+	for lane, config := range s.Topology.Lanes {
+		if config.AfterEpoch < uint64(end) {
+			plan, err := planLane(ctx, s.Index(model.LaneID(lane)), end)
+			if err != nil {
+				return err
+			}
+			s.lanes = append(s.lanes, plan)
+		}
+	}
+	return nil
+}
+
+// follow takes the end with which another node has made a plan from the same source.
+func (s *source) follow(ctx context.Context, plan *historypb.RecoveryPlan) error {
+	if end := model.Epoch(plan.Origin.Epoch); len(plan.Overhangs) > 0 && end < s.End {
+		return s.endWith(ctx, end)
+	}
+	return nil
+}
+
+// reopen reads the same archive as it was at another origin.
+func (s *source) reopen(ctx context.Context, at *historypb.Origin) error {
+	location := s.Archive().Location()
+	if err := s.Close(); err != nil {
+		return err
+	}
+	other, err := openSource(ctx, location, at, s.files)
+	if s.Archived = nil; err == nil {
+		*s = *other
+	}
+	return err
+}
+
+func (s *source) Close() error {
+	if s.Archived == nil {
+		return nil
+	}
+	return s.Archived.Close()
 }
 
 // lane returns the plan of any lane.
@@ -82,7 +120,9 @@ func (s *source) plan(ctx context.Context, plan *historypb.RecoveryPlan, wanted 
 	before, err := s.Archive().Origin(ctx)
 	plan.Topology, plan.FromArchive = next, true
 	plan.Origin = proto.CloneOf(s.At)
-	plan.Origin.Kept = keptOf(s.Cut.Ends, plan.Overhangs)
+	for _, overhang := range plan.Overhangs {
+		plan.Origin.Kept = append(plan.Origin.Kept, overhang.Last.Index)
+	}
 	plan.Origin.FirstTokens, plan.Origin.Ended = slices.Clone(before.GetFirstTokens()), before.GetEnded()
 	for _, lane := range s.lanes {
 		plan.Origin.Segments = append(plan.Origin.Segments, lane.inherited)

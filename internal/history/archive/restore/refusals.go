@@ -1,9 +1,12 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -25,12 +28,23 @@ func (r *Recovery) readRefusals(ctx context.Context) ([]*journalpb.Topology, err
 	return posted.Refusals, err
 }
 
-// keepRefusing has a plan's topology refuse what any lineage does. It knows those notices of its parent that are no later than the parent's topology.
-func (s survey) keepRefusing(topology *journalpb.Topology, notices []*journalpb.Topology) *journalpb.Topology {
-	parent := inArchive(s.lineage)
+// heed returns an heir's next topology, which refuses what any lineage does, or nil if this one will do. It knows those
+// notices of its parent that are no later than a version of the parent's topology.
+func heed(topology *journalpb.Topology, parent string, version uint64, notices []*journalpb.Topology) *journalpb.Topology {
 	topology.Heeded = slices.DeleteFunc(topology.Heeded, func(h *journalpb.Heeded) bool { return h.Lineage == parent })
-	topology.Heeded = append(topology.Heeded, &journalpb.Heeded{Lineage: parent, Version: s.topology.Version})
-	if next := reshape.Heed(topology, "", notices); next != nil {
+	topology.Heeded = append(topology.Heeded, &journalpb.Heeded{Lineage: parent, Version: version})
+	return reshape.Heed(topology, "", notices)
+}
+
+// refusing returns the archive's latest topology, with what its notices add.
+func (s *source) refusing(ctx context.Context) (*journalpb.Topology, error) {
+	notices, err := s.Archive().Refusals(ctx)
+	return cmp.Or(heed(proto.CloneOf(s.Topology), s.At.Lineage, s.Topology.Version, notices), s.Topology), err
+}
+
+// keepRefusing has a plan's topology heed the notices.
+func (s survey) keepRefusing(topology *journalpb.Topology, notices []*journalpb.Topology) *journalpb.Topology {
+	if next := heed(topology, inArchive(s.lineage), s.topology.Version, notices); next != nil {
 		s.revokeUnwanted(next)
 		return next
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/server"
@@ -27,14 +28,27 @@ func change(t *testing.T, c *nodetest.Cluster, request *reprisev1.ChangeTopology
 
 func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 	t.Parallel()
-	old, removed := newCluster(t, local.Shape{Archive: "archive", Workers: 3}), model.NodeOf(model.Worker, 3)
+	// The archive has only a notice of the second removal.
+	old, removed, noticed := newCluster(t, local.Shape{Archive: "archive", Workers: 4}), model.NodeOf(model.Worker, 3), model.NodeOf(model.Worker, 4)
+	remove := func(node model.NodeID) {
+		change(t, old, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: node.String()}}})
+		change(t, old, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: node.String()}})
+	}
 	earlier := newCluster(t, local.Shape{}) // Its authority is older than the history's end, as in any drill beside a running cluster.
-	old.Start(slices.DeleteFunc(old.Nodes(), func(id model.NodeID) bool { return id == removed })...)
+	old.Start(slices.DeleteFunc(old.Nodes(), func(id model.NodeID) bool { return id == removed || id == noticed })...)
 	old.Submit(relay, relayOf(1<<30))
-	change(t, old, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: removed.String()}}})
-	change(t, old, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Remove{Remove: removed.String()}})
+	remove(removed)
 	awaitArchived(t, old, old.Wait(old.Submit(relay, relayOf(4))).EndEpoch+150)
+	kept := old.OpenArchive()
+	before, err := kept.Last(t.Context(), model.ControlLane)
+	noError(t, err)
+	remove(noticed)
+	historytest.Eventually(t, "the notice", func() bool {
+		notices, _ := kept.Refusals(t.Context())
+		return slices.ContainsFunc(notices, func(n *journalpb.Topology) bool { return slices.Contains(n.Removed, uint32(noticed)) })
+	})
 	old.Stop(old.Nodes()...)
+	(&stall{Cluster: old, t: t}).unarchive(model.ControlLane, before.Number+1)
 
 	for c, refuses := range map[*nodetest.Cluster]bool{old: true, earlier: false, newCluster(t, local.Shape{}): false} {
 		o := restore.Options{
@@ -53,7 +67,7 @@ func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		topology, err := server.LoadTopology(dir)
-		if dir.Close(); err != nil || slices.Contains(topology.GetRemoved(), uint32(removed)) != refuses {
+		if dir.Close(); err != nil || slices.Contains(topology.GetRemoved(), uint32(removed)) != refuses || slices.Contains(topology.GetRemoved(), uint32(noticed)) != refuses {
 			t.Errorf("with the old authority: %t; removed: %v, %v", refuses, topology.GetRemoved(), err)
 		}
 	}

@@ -141,15 +141,27 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 		return End{}, err
 	}
 	defer from.Close()
-	end, err := from.end(ctx, o.Partial)
-	if err != nil {
+	if err := from.checkEnds(ctx, o.Partial); err != nil {
 		return End{}, err
 	}
 	lacks, err := o.inventory(ctx, from.Archive(), from.At)
 	if err != nil {
 		return End{}, err
 	}
-	wanted, err := o.plan(ctx, from, begun, end.Time)
+	overhangs := begun.GetOverhangs()
+	if begun == nil {
+		overhangs, err = from.overhangs(ctx, o.Partial, o.Log)
+	} else {
+		err = from.follow(ctx, begun)
+	}
+	if err != nil {
+		return End{}, suggestPartial(err, o.Partial)
+	}
+	end, err := from.end(ctx)
+	if err != nil {
+		return End{}, err
+	}
+	wanted, err := o.plan(ctx, from, begun, overhangs, end.Time)
 	if err != nil {
 		return End{}, err
 	}
@@ -237,17 +249,16 @@ func (o Options) open(ctx context.Context, seen *historypb.Origin) (*source, err
 	return from, suggestPartial(err, o.Partial)
 }
 
-func (o Options) plan(ctx context.Context, from *source, begun *historypb.RecoveryPlan, endTime time.Time) (*historypb.RecoveryPlan, error) {
-	plan := &historypb.RecoveryPlan{Term: 1, Lineage: archive.NewLineage(cmp.Or(o.Rand, rand.Reader)), Parent: o.Lineage, Parties: []uint32{uint32(o.Node)}}
-	var err error
-	if plan.Overhangs = begun.GetOverhangs(); begun == nil {
-		if plan.Overhangs, err = from.overhangs(ctx, o.Partial, o.Log); err != nil {
-			return nil, suggestPartial(err, o.Partial)
-		}
-	}
-	err = from.plan(ctx, plan, withLanes(o.Topology, len(from.Topology.Lanes)))
+func (o Options) plan(ctx context.Context, from *source, begun *historypb.RecoveryPlan, overhangs []*historypb.Overhang, endTime time.Time) (*historypb.RecoveryPlan, error) {
+	plan := &historypb.RecoveryPlan{Term: 1, Lineage: archive.NewLineage(cmp.Or(o.Rand, rand.Reader)), Parent: o.Lineage, Parties: []uint32{uint32(o.Node)}, Overhangs: overhangs}
+	err := from.plan(ctx, plan, withLanes(o.Topology, len(from.Topology.Lanes)))
 	if err == nil && o.AuthoritySince.Before(endTime) && !from.Archive().IsOfAnother(ctx, o.Cluster) {
-		err = inheritRefusals(plan.Topology, from.Topology)
+		// A cluster that still runs may post more after the first node's turn.
+		refusing := begun.GetTopology()
+		if begun == nil {
+			refusing, err = from.refusing(ctx)
+		}
+		err = cmp.Or(err, inheritRefusals(plan.Topology, refusing))
 		inheritZones(plan.Topology, from.Topology)
 	}
 	if err != nil {
@@ -284,16 +295,19 @@ func withLanes(founding *journalpb.Topology, count int) *journalpb.Topology {
 	return grown
 }
 
-// end says where the archive's history ends. Unless partial is set, no lane may lack its last segments.
-func (s *source) end(ctx context.Context, partial bool) (_ End, err error) {
+// checkEnds fails if some lane lacks its last segments, unless partial is set.
+func (s *source) checkEnds(ctx context.Context, partial bool) (err error) {
 	if !partial {
 		err = cmp.Or(s.Archive().CheckEnds(ctx), s.Cut.Lag)
 	}
 	if errors.Is(err, archive.ErrPartial) {
-		return End{}, fmt.Errorf("%w. To restore only through epoch %d, add --partial", err, s.End)
-	} else if err != nil {
-		return End{}, err
+		return fmt.Errorf("%w. To restore only through epoch %d, add --partial", err, s.End)
 	}
+	return err
+}
+
+// end says where the archive's verified history ends.
+func (s *source) end(ctx context.Context) (End, error) {
 	hashes, err := s.Source().Hashes(ctx, s.End, s.End)
 	if err != nil {
 		return End{}, err

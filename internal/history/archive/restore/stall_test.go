@@ -181,13 +181,19 @@ var stallShape = local.Shape{Journals: 9, Replicas: 3, Workers: 2, Archive: "arc
 
 // beginStall calls last just before so many replicas stop. It returns once the archive goes on for long after that.
 func beginStall(t *testing.T, down int, last func(*stall)) *stall {
-	s := &stall{Cluster: nodetest.New(t, stallShape), t: t}
-	s.Start(s.Nodes()...)
-	s.counting = submitIn(t, s.Cluster, soundLane, counter)
-	s.stir(model.ControlLane, stalledLane)
+	s := startCounting(t, nodetest.New(t, stallShape))
 	last(s)
 	s.Stop(replicasOf(s.Cluster, stalledLane)[:down]...)
 	s.goOn(5 * time.Second)
+	return s
+}
+
+// startCounting returns a cluster that has yet to stall, and whose lanes have each archived a segment.
+func startCounting(t *testing.T, c *nodetest.Cluster) *stall {
+	s := &stall{Cluster: c, t: t}
+	s.Start(s.Nodes()...)
+	s.counting = submitIn(t, s.Cluster, soundLane, counter)
+	s.stir(model.ControlLane, stalledLane)
 	return s
 }
 

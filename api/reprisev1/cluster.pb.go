@@ -669,8 +669,8 @@ type LocalReplica struct {
 	Irreplaceable bool `protobuf:"varint,12,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
 	// The lane waits for a node that is down, or for an operator to declare it lost.
 	AwaitsLost bool `protobuf:"varint,300,opt,name=awaits_lost,json=awaitsLost,proto3" json:"awaits_lost,omitempty"`
-	// How long the oldest segment that it has yet to find in the archive has been due.
-	ArchiveLagSeconds uint64 `protobuf:"varint,301,opt,name=archive_lag_seconds,json=archiveLagSeconds,proto3" json:"archive_lag_seconds,omitempty"`
+	// How long the oldest segment that it has yet to find in the archive has been due. It is unset while the replica cannot tell.
+	ArchiveLagSeconds *uint64 `protobuf:"varint,301,opt,name=archive_lag_seconds,json=archiveLagSeconds,proto3,oneof" json:"archive_lag_seconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -797,8 +797,8 @@ func (x *LocalReplica) GetAwaitsLost() bool {
 }
 
 func (x *LocalReplica) GetArchiveLagSeconds() uint64 {
-	if x != nil {
-		return x.ArchiveLagSeconds
+	if x != nil && x.ArchiveLagSeconds != nil {
+		return *x.ArchiveLagSeconds
 	}
 	return 0
 }
@@ -2206,7 +2206,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\aStandby\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
-	"\adrained\x18\x03 \x01(\bR\adrained\"\xcd\x03\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\"\xea\x03\n" +
 	"\fLocalReplica\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2224,8 +2224,9 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12$\n" +
 	"\rirreplaceable\x18\f \x01(\bR\rirreplaceable\x12 \n" +
 	"\vawaits_lost\x18\xac\x02 \x01(\bR\n" +
-	"awaitsLost\x12/\n" +
-	"\x13archive_lag_seconds\x18\xad\x02 \x01(\x04R\x11archiveLagSeconds\"\xcc\x06\n" +
+	"awaitsLost\x124\n" +
+	"\x13archive_lag_seconds\x18\xad\x02 \x01(\x04H\x00R\x11archiveLagSeconds\x88\x01\x01B\x16\n" +
+	"\x14_archive_lag_seconds\"\xcc\x06\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -2400,6 +2401,7 @@ func file_reprise_v1_cluster_proto_init() {
 	if File_reprise_v1_cluster_proto != nil {
 		return
 	}
+	file_reprise_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
 	file_reprise_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{
 		(*ChangeTopologyRequest_Lanes)(nil),
 		(*ChangeTopologyRequest_Replicas)(nil),

@@ -74,7 +74,10 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 			// The store is asked after the replica, and so has heard of every checkpoint that the replica had applied.
 			replica.MissingPacks = h.missingPacks(ctx, id)
 			replica.LacksHistory, replica.Irreplaceable = h.history.LacksHistory(id), h.history.Irreplaceable(id)
-			replica.AwaitsLost, replica.ArchiveLagSeconds = h.journal.AwaitsLost(id) != "", uint64(h.history.ArchiveLag(id, now).Seconds())
+			replica.AwaitsLost = h.journal.AwaitsLost(id) != ""
+			if lag, known := h.history.ArchiveLag(id, now); known {
+				replica.ArchiveLagSeconds = new(uint64(lag.Seconds()))
+			}
 			replica.ArchivedEpoch, status.Replicas[i] = uint64(h.history.Archived(id)), replica
 		})
 	}

@@ -143,7 +143,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	}
 	if end.Copying {
 		fmt.Fprintln(command.ErrOrStderr(), "The history is long, so the cluster will finish copying it while it serves. "+
-			"Keep the old archive, and let no horizon move there, for as long as `reprise cluster` says so.")
+			"Keep the old archive and any that it reads, and let no horizon move there, for as long as `reprise cluster` says so.")
 	}
 	if !end.Rules.KeepsCalendars() {
 		fmt.Fprintln(command.ErrOrStderr(), "This cluster has the last release's rules, which terminate every job that has booked a device. "+

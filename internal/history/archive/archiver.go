@@ -92,6 +92,8 @@ type Archiver struct {
 	worked, othersWorked atomic.Uint64
 	// resting is set between a failure and the next attempt.
 	resting atomic.Bool
+	// metEnd says that the archive has been found to lack a segment.
+	metEnd atomic.Bool
 	// tailed is the last entry of the log that a tail is known to have.
 	tailed atomic.Uint64
 
@@ -103,8 +105,9 @@ type Archiver struct {
 	// lost has the segments that the last patrol missed, until the next step.
 	lost  index.Holes
 	epoch model.Epoch
-	// lateSince is when Lag began to see a delay, or zero.
+	// lateSince is when Lag began to see a delay, or zero, and lateAt is the segment that it last saw late.
 	lateSince time.Time
+	lateAt    uint64
 }
 
 // Epoch returns the epoch through which the archive is known to hold the lane.
@@ -341,7 +344,7 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 		if err = a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) && !errors.Is(err, errDamaged) {
 			return err
 		}
-		if a.hasTurn(ctx, number, closed, waiting) || ctx.Err() != nil {
+		if a.metEnd.Store(true); a.hasTurn(ctx, number, closed, waiting) || ctx.Err() != nil {
 			break
 		}
 	}

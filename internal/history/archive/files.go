@@ -28,6 +28,21 @@ func (a *Archive) inherit(read func(*Archive) error) error {
 	return err
 }
 
+// inheritFile is inherit for a handle that may have been opened before a restore's copy became whole. The old archive may be gone since.
+func (a *Archive) inheritFile(ctx context.Context, read func(*Archive) error) error {
+	err := a.inherit(read)
+	for holder := a; err != nil && holder != nil && holder.location == a.location; _, holder = holder.descent() {
+		if origin, old := holder.descent(); old != nil && !old.isCopy && origin.Archive != "" {
+			if unread := holder.adoptCopy(ctx); unread != nil {
+				return unread
+			} else if _, parent := holder.descent(); parent != old {
+				return a.inherit(read)
+			}
+		}
+	}
+	return err
+}
+
 // readOwn makes a read whose error matches ErrMissing only if the lineage is there, and its object is missing or damaged.
 func (a *Archive) readOwn(ctx context.Context, read func(context.Context) error) error {
 	ctx = store.Steady(ctx)
@@ -76,7 +91,7 @@ func (a *Archive) FilesAtOnce() int { return store.TinyAtOnce(a.store) }
 
 // ReadPiece fills data with a sound piece of a file, from this lineage or an ancestor.
 func (a *Archive) ReadPiece(ctx context.Context, file string, name, data []byte, sound func([]byte) bool) error {
-	return a.inherit(func(from *Archive) error {
+	return a.inheritFile(ctx, func(from *Archive) error {
 		claim, err := from.OwnClaim(ctx, file)
 		if err != nil && !errors.Is(err, ErrMissing) {
 			return err
@@ -108,7 +123,7 @@ func (a *Archive) WritePiece(ctx context.Context, generation uint64, name, data 
 
 // FindClaim returns the claim on one file, from this lineage or an ancestor.
 func (a *Archive) FindClaim(ctx context.Context, file string) (found *historypb.FileClaim, _ error) {
-	err := a.inherit(func(from *Archive) (err error) {
+	err := a.inheritFile(ctx, func(from *Archive) (err error) {
 		found, err = from.OwnClaim(ctx, file)
 		return err
 	})

@@ -6,19 +6,25 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
+// lagSettles is how long a replica has to find out about a delay that it has not seen grow, as after its start or a leap of the cluster's time.
+const lagSettles = 15 * time.Second
+
 // Lag returns how long the oldest segment that the archive is not known to hold has been due, given the cluster's time. A restore
-// would lose that much more than usual, whatever the cause. It is called often, and counts only the time for which it has
-// seen a delay, since the cluster's time leaps after a stop.
-func (a *Archiver) Lag(now model.Time) time.Duration {
-	due, known := a.Index.EndsAt(a.Archived())
-	tailed := a.tailed.Load()
+// would lose that much more than usual, whatever the cause. It must be called every few seconds.
+func (a *Archiver) Lag(now model.Time) (_ time.Duration, known bool) {
+	archived, tailed := a.Archived(), a.tailed.Load()
+	due, begun := a.Index.EndsAt(archived)
+	lag := time.Duration(now - due)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !known || now <= due || tailed > 0 && tailed >= a.Index.Status().Position.Index {
+	if !begun || lag <= 0 || tailed > 0 && tailed >= a.Index.Status().Position.Index {
 		a.lateSince = time.Time{}
-		return 0
-	} else if a.lateSince.IsZero() {
+		return 0, tailed > 0 || begun && now > 0
+	}
+	// A replica that has started confirms what the archive has had for long.
+	if a.lateSince.IsZero() || archived != a.lateAt && !a.metEnd.Load() {
 		a.lateSince = time.Now()
 	}
-	return min(time.Duration(now-due), time.Since(a.lateSince))
+	a.lateAt = archived
+	return lag, lag <= lagSettles || time.Since(a.lateSince) >= lagSettles
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,7 +30,9 @@ var ErrOvertaken = errors.New("the old cluster has moved its horizon past the re
 
 // CopyHistory is CopyInherited for a copy that must lack no more than the old archive did at the restore.
 // It begins again if the old cluster may have deleted some meanwhile.
-func (a *Archive) CopyHistory(ctx context.Context) error { return a.copyHistory(ctx, "") }
+func (a *Archive) CopyHistory(ctx context.Context) error {
+	return a.copyHistory(ctx, "", (*Archive).checkCopy)
+}
 
 // Shortfall is the error of a copy that has all that the old archive still has. It says what that has lost.
 type Shortfall string
@@ -38,7 +42,7 @@ func (s Shortfall) Error() string {
 }
 
 // copyHistory takes a copy for whole if it lacks just what is given up.
-func (a *Archive) copyHistory(ctx context.Context, givenUp Shortfall) error {
+func (a *Archive) copyHistory(ctx context.Context, givenUp Shortfall, check func(*Archive, context.Context, *historypb.Origin) error) error {
 	err := a.connect(ctx)
 	origin, parent := a.descent()
 	if err != nil || parent.isCopy {
@@ -53,7 +57,7 @@ func (a *Archive) copyHistory(ctx context.Context, givenUp Shortfall) error {
 			if after, err := parent.Horizon(ctx); unread == nil && (err != nil || !proto.Equal(before, after)) {
 				return cmp.Or(err, errHorizonMoved)
 			}
-			err := copied.checkCopy(ctx, origin)
+			err := check(copied, ctx, origin)
 			if short, is := errors.AsType[Shortfall](err); is {
 				if err = a.checkAncestors(ctx, origin); err == nil && short != givenUp {
 					return short
@@ -85,6 +89,28 @@ func (a *Archive) checkCopy(ctx context.Context, at *historypb.Origin) error {
 	return nil
 }
 
+// checkLateCopy also reads what stands for the history before the horizon, since nothing derives that again. The old archive may have lost it since the restore.
+func (a *Archive) checkLateCopy(ctx context.Context, at *historypb.Origin) error {
+	if err := a.checkCopy(ctx, at); err != nil {
+		return err
+	}
+	record, err := a.Horizon(ctx)
+	if err != nil || record == nil {
+		return err
+	}
+	if shares, _ := a.Shares(record); !shares {
+		return nil
+	}
+	starts, err := a.startsWithin(ctx, at, record)
+	if err = cmp.Or(err, a.checkRecord(ctx, record)); err == nil {
+		_, err = a.checkStarts(ctx, record, starts)
+	}
+	if IsLoss(err) || errors.Is(err, ErrUnsound) {
+		return Shortfall(err.Error())
+	}
+	return err
+}
+
 // checkAncestors opens them afresh. An archive whose mount has gone has lost nothing.
 func (a *Archive) checkAncestors(ctx context.Context, origin *historypb.Origin) error {
 	parent, err := a.openParent(origin)
@@ -107,7 +133,7 @@ func (a *Archive) OweCopy(ctx context.Context) error { return a.mark(ctx, a.key(
 
 // Debt is a copy that a restore has left to a lineage, or to one of its ancestors in the same archive.
 type Debt struct {
-	// From is the archive that is needed until the copy is whole.
+	// From names the archives that are needed until the copy is whole.
 	From           string
 	reader, debtor *Archive
 }
@@ -128,9 +154,22 @@ func (a *Archive) Debt(ctx context.Context) (*Debt, error) {
 		if err := holder.adoptCopy(ctx); err != nil || errors.Is(owed, ErrMissing) {
 			return nil, err
 		}
-		return &Debt{origin.Archive, a, holder}, owed
+		return &Debt{holder.stillRead(ctx), a, holder}, owed
 	}
 	return nil, nil
+}
+
+// stillRead names the other archives in which a lineage's ancestors lie, as far as it can reach them.
+func (a *Archive) stillRead(ctx context.Context) string {
+	origin, _ := a.descent()
+	names := []string{origin.Archive}
+	for _, holder := a.descent(); holder != nil && holder.connect(ctx) == nil; {
+		origin, holder = holder.descent()
+		if holder != nil && !holder.isCopy && origin.Archive != "" && !slices.Contains(names, origin.Archive) {
+			names = append(names, origin.Archive)
+		}
+	}
+	return strings.Join(names, " and ")
 }
 
 // adoptCopy has the lineage read its copy in place of the old archive, if that has become whole since it was opened.
@@ -159,7 +198,7 @@ func (a *Archive) adoptCopy(ctx context.Context) error {
 // A Shortfall that an earlier try has returned may be given up, and the old archive is then read no more.
 func (d *Debt) Pay(ctx context.Context, givenUp Shortfall) error {
 	ctx = store.Steady(ctx)
-	if err := d.debtor.copyHistory(ctx, givenUp); err != nil {
+	if err := d.debtor.copyHistory(ctx, givenUp, (*Archive).checkLateCopy); err != nil {
 		return err
 	} else if err := d.debtor.adoptCopy(ctx); err != nil {
 		return err

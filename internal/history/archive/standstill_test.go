@@ -238,14 +238,19 @@ func TestALaneLagsUntilASegmentOrATailHasItsEntries(t *testing.T) {
 			}
 		})
 		l.start(len(l.entries))
-		now := historytest.TimeOf(lastEpoch) + model.Time(time.Hour)
-		first := l.Lag(now)
-		time.Sleep(time.Minute / 2)
-		second := l.Lag(now)
+		third, _ := l.Index.Summary(2)
+		now := model.Time(third.End.Time) + model.Time(time.Hour)
+		if lag, known := l.Lag(now); known {
+			t.Errorf("at its first look, the replica reports %v", lag)
+		}
+		time.Sleep(lagSettles)
+		if lag, known := l.Lag(now); !known || lag != time.Hour {
+			t.Errorf("without a tail, it reports %v, %t", lag, known)
+		}
 		close(slow)
 		time.Sleep(time.Second)
-		if last := l.Lag(now); first != 0 || second != time.Minute/2 || last != 0 {
-			t.Errorf("the lags are %v, %v and %v", first, second, last)
+		if lag, known := l.Lag(now); !known || lag != 0 {
+			t.Errorf("with one, it reports %v, %t", lag, known)
 		}
 	})
 }

@@ -28,11 +28,15 @@ type laneStart struct {
 }
 
 // startsAt finds a record's checkpoint in each lane that had begun by then.
-func (a *Archive) startsAt(ctx context.Context, h *historypb.Horizon) (starts []laneStart, _ error) {
+func (a *Archive) startsAt(ctx context.Context, h *historypb.Horizon) ([]laneStart, error) {
 	at, err := a.latest(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return a.startsWithin(ctx, at, h)
+}
+
+func (a *Archive) startsWithin(ctx context.Context, at *historypb.Origin, h *historypb.Horizon) (starts []laneStart, _ error) {
 	if hash, err := a.HashOf(ctx, at, model.Epoch(h.Epoch)); err != nil {
 		return nil, err
 	} else if !bytes.Equal(hash[:], h.Hash) {
@@ -73,11 +77,15 @@ func (a *Archive) startOf(ctx context.Context, lane model.LaneID, count, epoch u
 }
 
 // StartAt returns each lane's first segment that a record needs, once it has read all of its checkpoint from the archive.
-func (a *Archive) StartAt(ctx context.Context, h *historypb.Horizon) (segments []uint64, _ error) {
+func (a *Archive) StartAt(ctx context.Context, h *historypb.Horizon) ([]uint64, error) {
 	starts, err := a.startsAt(ctx, h)
 	if err != nil {
 		return nil, err
 	}
+	return a.checkStarts(ctx, h, starts)
+}
+
+func (a *Archive) checkStarts(ctx context.Context, h *historypb.Horizon, starts []laneStart) (segments []uint64, _ error) {
 	for lane, start := range starts {
 		for _, ref := range start.refs {
 			if err := a.checkCheckpoint(ctx, model.LaneID(lane), ref); errors.Is(err, packs.ErrLost) || errors.Is(err, packs.ErrNotAgreed) {

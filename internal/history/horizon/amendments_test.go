@@ -18,6 +18,17 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 )
 
+// askOnce asks each node for a job, and returns the first outcome that is not unavailable, if there is one. A client would try again until its own time was up.
+func (c cluster) askOnce(reader string, job uint64) (err error) {
+	for _, url := range c.Client.Endpoints() {
+		api := reprisev1connect.NewRepriseServiceClient(c.Client.As(reader).HTTP(), url)
+		if _, err = api.GetJob(c.Context(), connect.NewRequest(&reprisev1.GetJobRequest{Job: job})); connect.CodeOf(err) != connect.CodeUnavailable {
+			break
+		}
+	}
+	return err
+}
+
 func (c cluster) change(job uint64, request *reprisev1.AmendJobRequest) {
 	c.Helper()
 	request.Job = job
@@ -185,11 +196,11 @@ func TestAnUnshareOutlastsAmendmentsThatAreMadeWithoutTheArchive(t *testing.T) {
 		putBack()
 		w.Archive = ""
 		w.startAcceptingLoss(true)
-		if _, err := w.Client.As("eve").RetryingFor(3*time.Second).Job(t.Context(), job); connect.CodeOf(err) != connect.CodeUnavailable {
-			t.Errorf("without the archive, the reader who was taken off gets %v", err)
-		}
 		for range 3 {
 			w.change(job, &reprisev1.AmendJobRequest{Tags: map[string]string{"tagged": rand.Text()}})
+		}
+		if err := w.askOnce("eve", job); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("without the archive, the reader who was taken off gets %v", err)
 		}
 		putBack = w.stopAndCopy()
 		w.Archive = w.objects.Location()
@@ -238,10 +249,13 @@ func TestWhoMayHaveBeenUnsharedIsKeptOutUntilTheNoticesAreRead(t *testing.T) {
 	want := func(when, reader string, id uint64, code connect.Code) {
 		t.Helper()
 		as := w.Client.As(reader)
+		var err error
 		if code == connect.CodeUnavailable {
-			as = as.RetryingFor(3 * time.Second)
+			as, err = as.RetryingFor(3*time.Second), w.askOnce(reader, id)
+		} else {
+			_, err = as.Job(t.Context(), id)
 		}
-		if _, err := as.Job(t.Context(), id); (err == nil) != (code == 0) || err != nil && connect.CodeOf(err) != code {
+		if (err == nil) != (code == 0) || err != nil && connect.CodeOf(err) != code {
 			t.Errorf("%s, %s asks for job %d and gets %v, want code %d", when, reader, id, err, code)
 		}
 		if code == 0 {

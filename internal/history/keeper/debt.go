@@ -72,7 +72,9 @@ func (k *Keeper) watchDebt(ctx context.Context) {
 			k.debt.Store(nil)
 			return
 		}
-		k.debt.CompareAndSwap(nil, &debt{from: owed.From})
+		if known := k.debt.Load(); known == nil || known.failure == nil {
+			k.debt.Store(&debt{from: owed.From})
+		}
 		if began := time.Now(); k.isFirstToAnswer(ctx) {
 			givenUp := lacking.givenUp(began)
 			if err = lacking.note(owed.Pay(ctx, givenUp), began); err == nil && givenUp != "" {

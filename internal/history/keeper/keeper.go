@@ -242,11 +242,11 @@ func (k *Keeper) Archived(lane model.LaneID) model.Epoch {
 }
 
 // ArchiveLag is the Lag of a lane's archiver, if there is one.
-func (k *Keeper) ArchiveLag(lane model.LaneID, now model.Time) time.Duration {
+func (k *Keeper) ArchiveLag(lane model.LaneID, now model.Time) (_ time.Duration, known bool) {
 	if r := k.replica(lane); r != nil && r.archiver != nil {
 		return r.archiver.Lag(now)
 	}
-	return 0
+	return 0, k.archive == nil
 }
 
 func (k *Keeper) replica(lane model.LaneID) *replica {

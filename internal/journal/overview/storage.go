@@ -19,8 +19,9 @@ func (s survey) judgeStorage() {
 			slow = append(slow, node.Node)
 		}
 		for _, r := range node.Replicas {
-			if least, known := lags[r.Lane]; node.Up && (!known || time.Duration(r.ArchiveLagSeconds)*time.Second < least) {
-				lags[r.Lane] = time.Duration(r.ArchiveLagSeconds) * time.Second
+			lag := time.Duration(r.GetArchiveLagSeconds()) * time.Second
+			if least, known := lags[r.Lane]; node.Up && r.ArchiveLagSeconds != nil && (!known || lag < least) {
+				lags[r.Lane] = lag
 			}
 		}
 	}

@@ -122,7 +122,9 @@ func (c collector) collectReplica(ctx context.Context, s samples, replica *repri
 	s.gauge("replica_first_index", "The oldest entry on this disk.", replica.FirstIndex)
 	s.gauge("replica_applied_index", "The newest committed entry on this disk.", replica.AppliedIndex)
 	s.gauge("replica_archived_epoch", "The archive is known to hold the lane through this epoch.", replica.ArchivedEpoch)
-	s.gauge("replica_archive_lag_seconds", "How long the oldest segment that has yet to be found in the archive has been due; 0 without an archive.", replica.ArchiveLagSeconds)
+	if lag := replica.ArchiveLagSeconds; lag != nil {
+		s.gauge("replica_archive_lag_seconds", "How long the oldest segment that has yet to be found in the archive has been due; 0 without an archive.", *lag)
+	}
 	s.gauge("replica_awaits_lost", "1 while the lane waits for a node that is down, or for `reprise cluster lost`.", one(replica.AwaitsLost))
 	if !leads {
 		return

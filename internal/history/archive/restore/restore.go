@@ -62,7 +62,7 @@ type Options struct {
 	Partial bool
 	// Copy gives the new archive its own copy of the history. Otherwise the new cluster goes on reading From.
 	Copy bool
-	// CopyFor, if set, is how long that may take before the rest is left to the new cluster.
+	// CopyFor, if set, is how long that may take before the rest is left to the new cluster, if its rules allow that.
 	CopyFor time.Duration
 	// Finalize puts the newest rules in force, even if the history and the configuration have the last release's.
 	Finalize bool
@@ -217,7 +217,7 @@ func (o Options) copyHistory(ctx context.Context, plan *historypb.RecoveryPlan) 
 		return false, err
 	}
 	defer heir.Close()
-	if o.CopyFor == 0 {
+	if o.CopyFor == 0 || !rules.InForce(plan.Topology).CopiesWhileServing() {
 		return false, heir.CopyHistory(ctx)
 	} else if debt, err := heir.Debt(ctx); debt != nil || err != nil { // Another node has had its try.
 		return debt != nil, err

@@ -127,6 +127,20 @@ func TestADistantArchiveKeepsUpWithOneResearchersSmallFiles(t *testing.T) {
 	})
 }
 
+func TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment(t *testing.T) {
+	knownbug.Fails(t, "the burst holds up the lane's archive")
+	var took time.Duration
+	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
+		c.must(c.keepEmpty(alice, 0, maxListed/4))
+		began := time.Now()
+		c.must(c.nodes[0].secure(c.Context(), segmentOf(began, began)))
+		took = time.Since(began)
+	})
+	if took > 5*time.Second {
+		t.Errorf("the burst holds up the lane's archive for %v", took)
+	}
+}
+
 func TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt(t *testing.T) {
 	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
 		ctx, stop := context.WithCancel(c.Context())

@@ -12,12 +12,11 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/model"
 )
 
 // AwaitAuthority waits until the nodes that are up trust an authority, and with issued, show only certificates of it.
-// Whoever has stolen a key can say for ever that its node lacks them. So once patience has run out, only a majority of the
-// journal nodes, which do the refusing, must be ready. It returns what the other nodes lack.
+// Whoever has stolen a key can say for ever that its node lacks them. So once patience has run out, only a majority of
+// each lane, which does the refusing, must be ready. It returns what the other nodes lack.
 func (c Cluster) AwaitAuthority(ctx context.Context, name string, issued bool, patience time.Duration) (behind []string, err error) {
 	giveUp := time.Now().Add(patience)
 	err = c.Until(ctx, func() (string, error) {
@@ -31,24 +30,31 @@ func (c Cluster) AwaitAuthority(ctx context.Context, name string, issued bool, p
 	return behind, err
 }
 
-// behindAuthority says what the nodes that are up lack, and whether most of those that are journal nodes lack nothing.
+// behindAuthority says what the nodes that are up lack, and whether every lane has a majority without those.
 func behindAuthority(status *reprisev1.GetClusterResponse, name string, issued bool) (behind []string, enough bool) {
-	journals, ready := 0, 0
 	for _, node := range status.GetNodes() {
-		if !node.Up {
-			continue
-		}
-		id, _ := model.ParseNode(node.Node)
-		if id.Role() == model.Journal {
-			journals++
-		}
-		if lacks := lacking(node, name, issued); lacks != "" {
+		if lacks := lacking(node, name, issued); node.Up && lacks != "" {
 			behind = append(behind, node.Node+" "+lacks)
-		} else if id.Role() == model.Journal {
-			ready++
 		}
 	}
-	return behind, 2*ready > journals
+	return behind, !stopsALane(status, func(node *reprisev1.NodeStatus) bool { return lacking(node, name, issued) != "" })
+}
+
+// stopsALane reports whether cutting some nodes off would leave one of their lanes without a majority.
+func stopsALane(status *reprisev1.GetClusterResponse, isCut func(*reprisev1.NodeStatus) bool) bool {
+	return slices.ContainsFunc(status.GetLanes(), func(lane *reprisev1.LaneStatus) bool {
+		left, cut := 0, 0
+		for _, node := range status.Nodes {
+			if !node.Up || !slices.Contains(lane.WantedReplicas, node.Node) {
+				continue
+			} else if isCut(node) {
+				cut++
+			} else {
+				left++
+			}
+		}
+		return cut > 0 && 2*left <= len(lane.WantedReplicas)
+	})
 }
 
 func lacking(node *reprisev1.NodeStatus, authority string, issued bool) string {
@@ -86,21 +92,32 @@ func (c Cluster) RenewKeys(ctx context.Context, next map[string][]byte) error {
 }
 
 // Revoke refuses a node's certificates that end before its new one. It does so first, since the node's status is written by whoever has its key.
-// With patience, it then waits until the node shows the new one or is down, which takes seconds at most.
+// With patience, it spares a journal node without which a lane would stop until that shows the new one, and at the end waits for the status to agree.
 func (c Cluster) Revoke(ctx context.Context, node string, ends time.Time, patient bool) error {
-	revoke := &reprisev1.RevokeCertificates{Node: node, EndingBefore: timestamppb.New(ends)}
-	if err := c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Revoke{Revoke: revoke}}); err != nil || !patient {
+	showsOld := func(n *reprisev1.NodeStatus) bool {
+		return n.Node == node && n.Up && n.CertificateEndsAt.AsTime().Before(ends)
+	}
+	waitWhile := func(holds func(*reprisev1.GetClusterResponse) bool, reason string) error {
+		if !patient {
+			return nil
+		}
+		return c.Until(ctx, func() (string, error) {
+			if status, err := c.Status(ctx); err != nil || !holds(status) {
+				return "", err
+			}
+			return fmt.Sprintf(reason, node), nil
+		})
+	}
+	if err := waitWhile(func(status *reprisev1.GetClusterResponse) bool { return stopsALane(status, showsOld) },
+		"the old key is NOT yet refused, as a lane has no majority without %s; copy its new files to it, or use --no-wait and accept the stop"); err != nil {
 		return err
 	}
-	return c.Until(ctx, func() (string, error) {
-		status, err := c.Status(ctx)
-		if slices.ContainsFunc(status.GetNodes(), func(n *reprisev1.NodeStatus) bool {
-			return n.Node == node && n.Up && n.CertificateEndsAt.AsTime().Before(ends)
-		}) {
-			return "the old key of " + node + " is refused, and the status has yet to show that", err
-		}
-		return "", err
-	})
+	revoke := &reprisev1.RevokeCertificates{Node: node, EndingBefore: timestamppb.New(ends)}
+	if err := c.Change(ctx, &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Revoke{Revoke: revoke}}); err != nil {
+		return err
+	}
+	return waitWhile(func(status *reprisev1.GetClusterResponse) bool { return slices.ContainsFunc(status.Nodes, showsOld) },
+		"the old key of %s is refused, and the status has yet to show that")
 }
 
 // addReplacedKeys adds the problem that only the operator's file can show: no node hears of a new key until it is copied.

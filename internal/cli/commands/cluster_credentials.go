@@ -120,7 +120,7 @@ func newRevokeCommand() *cobra.Command {
 		Example: "  reprise cluster revoke agent-2",
 		Args:    cobra.ExactArgs(1),
 	}
-	noWait := command.Flags().Bool("no-wait", false, "return once they are refused, even if the status still shows the node with one")
+	noWait := command.Flags().Bool("no-wait", false, "refuse them even if a lane has no majority without this journal node, which stops it until the node has its files")
 	return withFolder(command, func(ctx context.Context, f folder, args []string) (string, error) {
 		id, err := f.member(args[0])
 		if err == nil {
@@ -135,7 +135,7 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
-		f.note("%s", f.handOut(id.String()+" has a new key, and is cut off until it has read it.", "its files to it and to any standby"+whichFiles))
+		f.note("%s", f.handOut(id.String()+" has a new key. Once the old one is refused, it is cut off until it has read that.", "its files to it and to any standby"+whichFiles))
 		return fmt.Sprintf("The earlier certificates of %s are refused.", id), f.live.Revoke(ctx, id.String(), renewed.Summary().Ends, !*noWait)
 	})
 }
@@ -151,7 +151,7 @@ func newReplaceAuthorityCommand() *cobra.Command {
 			"  1. A new authority is trusted beside the old. Every client needs the new configuration before the next step.\n" +
 			"  2. The new authority issues every certificate.\n" +
 			"  3. The old authority, and all that it issued, is refused.\n\n" +
-			"Each step first waits until most journal nodes have taken the one before. Other nodes get ten seconds, and are then named:\n" +
+			"Each step first waits until a majority of each lane has taken the one before. Other nodes get ten seconds, and are then named:\n" +
 			"they are cut off until they have their new files, and so is whoever has stolen their keys.",
 		Args: cobra.NoArgs,
 	}

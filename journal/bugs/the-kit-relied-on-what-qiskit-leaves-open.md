@@ -19,3 +19,5 @@ That call may be what runs the job, so it is repeated only if it failed, or is s
 **Tests.** In `test_served_backends.py`: `test_a_backend_is_served_whatever_it_makes_of_what_is_optional`, `test_a_job_that_ends_only_in_its_result_is_asked_for_that_once`, `test_a_failed_fetch_of_the_target_fails_neither_a_check_nor_a_command`.
 
 **Cost.** A job of over a second may be polled by the vendor's own `result()` as well as by the kit, and its result may come up to a second later. Fetching at once was rejected, as quick jobs would pay that too.
+
+**A bug that this fix caused.** The kit first took any result for the job's end. The case of an earlier bug, whose job gives a result while it says that it runs, then had two jobs on one device again. Now a result ends the wait only if the job, asked once more, does not deny it: `test_a_job_keeps_its_device_while_it_says_that_it_runs_though_it_gives_a_result`.

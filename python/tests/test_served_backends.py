@@ -183,6 +183,19 @@ def test_a_job_that_ends_only_in_its_result_is_asked_for_that_once(monkeypatch, 
     assert (spelled(BackendDevice("q", vendor)), vendor.jobs[0].fetches) == ([0, 1, 2, 3], 1)
 
 
+def test_a_job_keeps_its_device_while_it_says_that_it_runs_though_it_gives_a_result(monkeypatch):
+    class Early(Job):
+        asked_since = 0
+
+        def status(self):
+            self.asked_since += bool(self.fetches)
+            return JobStatus.DONE if self.asked_since > 5 else JobStatus.RUNNING
+
+    monkeypatch.setattr(agent, "_FETCH_AFTER_S", 0)
+    (vendor := Vendor()).kind = Early
+    assert spelled(BackendDevice("q", vendor)) == [0, 1, 2, 3] and vendor.jobs[0].asked_since > 5
+
+
 def unimplemented(_):
     raise NotImplementedError
 

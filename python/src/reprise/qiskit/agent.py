@@ -283,6 +283,12 @@ def _in_background(work: Callable[[], Any]) -> Future[Any]:
     return future
 
 
+def _says_it_runs(job: JobV1) -> bool:
+    with suppress(Exception):
+        return not job.in_final_state()
+    return False
+
+
 def _awaited(
     job: JobV1, command: provider.Command, least_poll: float = _LOCAL_POLL_S, *, is_unwanted: bool = False
 ) -> Any:
@@ -291,11 +297,13 @@ def _awaited(
     fetch: Future[Any] | None = None
     fetch_at, has_status = began + _FETCH_AFTER_S, True
     while True:
-        # A result also shows that the job has ended. Asking waits for that, and this thread must be free to cancel.
+        # A result shows the end too, unless the job denies it. Asking waits, and this thread must be free to cancel.
         if fetch and fetch.done():
-            if not (error := fetch.exception()) or not (has_status or is_lost(error)):
+            if (error := fetch.exception()) and not (has_status or is_lost(error)):
+                raise error
+            if not error and not _says_it_runs(job):
                 return fetch.result()
-            if is_lost(error) or unanswered >= _UNANSWERED_BEFORE_FETCH:
+            if not error or is_lost(error) or unanswered >= _UNANSWERED_BEFORE_FETCH:
                 fetch, fetch_at = None, time.monotonic() + _FETCH_AFTER_S
         try:
             if has_status and job.in_final_state():

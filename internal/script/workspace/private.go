@@ -67,7 +67,7 @@ func (w *Workspace) fill(r *root) error {
 	}
 	for name := range r.skipped {
 		from, to := filepath.Join(r.Root, name), filepath.Join(r.Private, name)
-		if w.rootOf(from) != r {
+		if w.rootOf(from) != r || from == resolved(w.store.cache) { // Python begins in the cache.
 			err = cmp.Or(err, os.MkdirAll(filepath.Dir(to), 0o777))
 		}
 		switch it := versionOf(from); {

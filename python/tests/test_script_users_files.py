@@ -113,3 +113,13 @@ def test_only_its_owner_can_read_what_a_job_found_in_its_folders(scripts, cluste
     key = b"reprise: script's folders".ljust(28, b"\0") + environment["folders"].to_bytes(4)
     with pytest.raises(reprise.ApiError, match="only its owner"):
         reader._transport.download(job.id, key.hex(), io.BytesIO(), reader._transport.recovery)
+
+
+@pytest.mark.parametrize("away", ["os.rename('solver', 'old')", "shutil.rmtree('solver')"])
+def test_a_repository_goes_with_its_folder(scripts, away):
+    (scripts.folder / "solver/.git").mkdir(parents=True)
+    (scripts.folder / "solver/.git/HEAD").write_text("old\n")
+    again = "os.makedirs('solver/.git'), add('new', 'solver/.git/HEAD')"
+    scripts.to_the_end(HEAD + f"import shutil\nadd(1), stop(), {away}, {again}")
+    heads = {each.parts[-3]: each.read_text() for each in scripts.folder.glob("*/.git/HEAD")}
+    assert heads == {"solver": "new\n"} | ({"old": "old\n"} if "old" in away else {})

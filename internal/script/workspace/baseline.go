@@ -162,7 +162,7 @@ func (b *baseline) digest() string {
 
 // build makes the baseline again in a new folder. The user's has the files that are listed now.
 // Without a mount, a link into the user's folder is made to lead into the new one. It returns the large files that it lacks.
-func (b *baseline) build(folder string, now listing, isMounted bool) (lost []string, err error) {
+func (b *baseline) build(folder string, now listing, skipped map[string]bool, isMounted bool) (lost []string, err error) {
 	pack, err := os.Open(b.pack())
 	if err != nil {
 		return nil, err
@@ -176,6 +176,7 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 		it, to := b.Files[name], filepath.Join(folder, name)
 		_, isKept := b.Kept[name]
 		switch {
+		case skipped[name]:
 		case it.Mode.IsDir():
 			err = os.Mkdir(to, 0o700)
 		case !it.isFile() && !isMounted && filepath.IsAbs(it.Link) && isWithin(it.Link, b.Root):
@@ -272,7 +273,7 @@ func (b *baseline) prune() {
 		return
 	}
 	b.copy().discard(func(name string, it version) bool {
-		return it.hasSameData(b.Files[name].Look) || b.Shared[name] && it.Size == 0
+		return it.hasSameData(b.Files[name].Look) || (b.Shared[name] || b.Files[name].Size >= leastMountedBytes) && it.Size == 0
 	})
 	(&userFolder{top: b.Root}).tidy(b.Private)
 }

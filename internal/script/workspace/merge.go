@@ -46,7 +46,7 @@ type merge struct {
 func (w *Workspace) compareAll(r *root) (m *merge, err error) {
 	m = &merge{root: r, changed: map[string]bool{}}
 	var unlisted error
-	m.final, err = r.copy().listWhole(func(name string) bool { return r.mounts[name] || filepath.Base(name) == BytecodeFolder })
+	m.final, err = r.copy().listWhole(func(name string) bool { return r.isMount(name) || filepath.Base(name) == BytecodeFolder })
 	if m.theirs, unlisted = r.listAt(r.Root); cmp.Or(err, unlisted) != nil {
 		return nil, cmp.Or(err, unlisted)
 	}

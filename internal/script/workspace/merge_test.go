@@ -3,6 +3,7 @@ package workspace
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -291,4 +292,18 @@ func TestARecordedFileIsNotRemovedThroughALink(t *testing.T) {
 	j := newJob(t, files{"raw/day": "1", "job": "/", "job/data": "->../raw"})
 	RemoveRecorded(j.in("job"), "data/day", func(string) bool { return true })
 	j.want(files{"raw/day": "1", "job/data": "->../raw"})
+}
+
+func TestTooManyRepositoriesAreLinkedAndNotMounted(t *testing.T) {
+	repositories := files{}
+	for n := range maxMounts + 1 {
+		repositories[fmt.Sprint(n, "/.git")] = "/"
+	}
+	j := newJob(t, repositories)
+	j.crash(files{"log": "1"})
+	w := j.start(nil)
+	defer w.Close()
+	if len(w.Binds()) > 0 || versionOf(w.ScriptsSite().Working+"/7/.git").Link != j.in("7/.git") {
+		t.Fatalf("it has %d mounts", len(w.Binds()))
+	}
 }

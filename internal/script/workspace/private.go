@@ -19,7 +19,8 @@ func (w *Workspace) setApart(r *root) error {
 		r.prune() // Its script may have moved a file's only copy there.
 		r.Earlier = append(r.Earlier, r.Private)
 	}
-	w.isMounted = w.start.CanMount()
+	r.shareOthers()
+	w.isMounted = w.canMount()
 	// A neighbour has the same "..". The cache is for a folder that the user cannot write.
 	suffix := fmt.Sprint("-", rand.Uint32())
 	places := []string{filepath.Join(r.Root, ownName(w.store.job), copiesName, "live"), filepath.Join(w.store.ownFolder(), copiesName, "live")}
@@ -60,8 +61,8 @@ func (w *Workspace) fill(r *root) error {
 		top.Mode &^= 0o077
 	}
 	_ = top.giveTo(r.Private) // Not every file system has modes.
-	r.mounts = map[string]bool{}
-	lost, err := r.build(r.Private, r.now, w.isMounted)
+	r.mounts = listing{}
+	lost, err := r.build(r.Private, r.now, r.skipped, w.isMounted)
 	if err != nil {
 		return err
 	}
@@ -79,7 +80,7 @@ func (w *Workspace) fill(r *root) error {
 		default:
 			err = cmp.Or(err, os.WriteFile(to, nil, 0o600))
 		}
-		r.mounts[name] = exists(to)
+		r.mounts[name] = versionOf(to)
 	}
 	if folder := resolved(w.start.Folder); err == nil && w.rootOf(folder) == r {
 		err = w.start.Complete(r.Private + folder[len(r.Root):])

@@ -55,22 +55,27 @@ func (w *Workspace) Publish(ctx context.Context) error {
 }
 
 func (w *Workspace) publish(ctx context.Context, r *root) error {
-	m, err := w.compareAll(r)
-	if err != nil {
-		return err
-	}
 	own, suffix := filepath.Join(r.Root, ownName(w.store.job)), r.Private[strings.LastIndexByte(r.Private, '-'):]
 	if !exists(own) && unix.Access(r.Root, unix.W_OK) != nil {
 		own = w.store.ownFolder()
 	}
-	p := &publishing{merge: m, users: &userFolder{top: r.Root, replaced: own + "/replaced" + suffix}}
-	p.unpublished = &userFolder{top: own + "/unpublished" + suffix, replaced: p.users.replaced}
+	users := &userFolder{top: r.Root, replaced: own + "/replaced" + suffix}
+	defer func() {
+		if len(users.setAside) > 0 {
+			w.start.Note("What the folder had as %s is now in %s.", someOf(users.setAside), users.replaced)
+		}
+	}()
+	if err := w.followMounts(r, users); err != nil {
+		return err
+	}
+	m, err := w.compareAll(r)
+	if err != nil {
+		return err
+	}
+	p := &publishing{merge: m, users: users, unpublished: &userFolder{top: own + "/unpublished" + suffix, replaced: users.replaced}}
 	steps := p.steps()
 	if err = r.save(); err == nil {
 		err = p.carryOut(steps, func() error { return cmp.Or(context.Cause(ctx), w.CheckTurn()) })
-	}
-	if len(p.users.setAside) > 0 {
-		w.start.Note("What the folder had as %s is now in %s.", someOf(p.users.setAside), p.users.replaced)
 	}
 	if err != nil {
 		return err
@@ -111,7 +116,7 @@ type publishing struct {
 func (p *publishing) isSpare(name string, it version) bool {
 	ours := p.final[name]
 	isAsListed := it.Inode == ours.Inode && it.hasSameData(ours.Look)
-	return isAsListed && (p.saved[name] || !p.changed[name]) || p.mounts[name] && it.Size == 0 ||
+	return isAsListed && (p.saved[name] || !p.changed[name]) || p.mounts[name].exists() && it.Size == 0 ||
 		p.hasFirstBytes(p.Private, name, it) || begins(p.inTheirs(name), p.inCopy(name))
 }
 
@@ -188,8 +193,7 @@ func (p *publishing) carryOut(steps []func() error, mayGoOn func() error) error 
 // give writes into the user's file where the script would have, if that makes a difference. Otherwise the script's takes its name.
 func (p *publishing) give(name string, it version) error {
 	if to := p.inTheirs(name); it.isFile() && p.theirs[name].isFile() && exists(to) {
-		built := p.built[name]
-		isSameFile := it.Inode == built.Inode && bornAt(p.inCopy(name)) <= built.Changed
+		isSameFile := isStill(p.inCopy(name), p.built[name])
 		if isSameFile && hasMoreThanBytes(to) || (isSameFile || linksOf(to) == 1 || linksOf(p.inCopy(name)) > 1) && p.begins(name) {
 			if err := p.users.writeInto(name, p.inCopy(name)); !errors.Is(err, os.ErrPermission) {
 				return err

@@ -69,6 +69,16 @@ func (u *userFolder) moveAside(name string) error {
 	return err
 }
 
+// move gives a free name to what has another.
+func (u *userFolder) move(name, free string) error {
+	from, err := u.path(name)
+	to, unfit := u.path(free)
+	if err = cmp.Or(err, unfit); err != nil || !exists(from) || exists(to) {
+		return err
+	}
+	return cmp.Or(os.MkdirAll(filepath.Dir(to), 0o777), os.Rename(from, to))
+}
+
 // clear frees a name, unless it is a folder that still holds something.
 func (u *userFolder) clear(name string) error {
 	path, err := u.path(name)

@@ -86,8 +86,8 @@ type root struct {
 	// isPrivate says that the script runs in a copy. built has what that began with, and given what it got without the script's doing.
 	isPrivate    bool
 	built, given listing
-	// mounts has the names in the copy that stand for skipped ones, and linked those of the hard links to the user's large files.
-	mounts   map[string]bool
+	// mounts has the placeholders of skipped names in the copy, and linked the names of the hard links to the user's large files.
+	mounts   listing
 	linked   map[uint64][]string
 	standIns []standIn
 	// restored has the files that skipped steps have put back, but that somebody else may have written.

@@ -206,14 +206,38 @@ def flush() -> None:
             file.flush()
 
 
+def _whole(given: Any, folder: int | None = None) -> str:
+    path = Path("" if folder is None else f"/proc/self/fd/{folder}", os.fsdecode(given))
+    return str(path.parent.resolve() / path.name)
+
+
+def _is_in_copy(path: str) -> bool:
+    return bool((root := root_of(path)) and root.original and path != root.path and ".." not in Path(path).parts)
+
+
+def _remove_mount(call: Callable[..., None], path: Any, **keywords: Any) -> None:
+    """A repository or an environment in a copy is a mount, which only the host can remove."""
+    try:
+        return call(path, **keywords)
+    except OSError as error:
+        if error.errno != errno.EBUSY or not _is_in_copy(whole := _whole(path, keywords.get("dir_fd"))):
+            raise
+    if any(Path(whole).iterdir()):
+        raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), path)
+    if failure := host.tell("file", name="rmdir", body={"paths": encoded(whole)}).get("answer"):
+        raise OSError(failure, os.strerror(failure), path)
+
+
 def _across_mount(name: str, call: Callable[..., Any], src: Any, dst: Any, **keywords: Any) -> None:
     """A mount parts the copy from the rest of its file system, but not for the host."""
     try:
         return call(src, dst, **keywords)  # type: ignore[no-any-return]
     except OSError as error:
-        if error.errno != errno.EXDEV or keywords.get("src_dir_fd") or keywords.get("dst_dir_fd"):
+        if error.errno not in (errno.EXDEV, errno.EBUSY) or keywords.get("src_dir_fd") or keywords.get("dst_dir_fd"):
             raise
-    paths = [str((path := Path(os.fsdecode(each))).parent.resolve() / path.name) for each in (src, dst)]
+        paths = [_whole(src), _whole(dst)]
+        if error.errno == errno.EBUSY and not all(map(_is_in_copy, paths)):
+            raise
     if failure := host.tell("file", name=name, body={"paths": encoded(*paths)}).get("answer"):
         raise OSError(failure, os.strerror(failure), src, None, dst)
 
@@ -227,8 +251,8 @@ def _change_group(call: Callable[..., None], path: Any, uid: int, gid: int, **ke
             raise
     given = Path(f"/proc/self/fd/{path}" if isinstance(path, int) else os.fsdecode(path))
     follows = keywords.get("follow_symlinks", call.__name__ != "lchown")
-    whole = given.resolve() if follows else given.parent.resolve() / given.name
-    if failure := host.tell("file", name="chown", body={"paths": encoded(str(whole)), "group": gid}).get("answer"):
+    whole = str(given.resolve()) if follows else _whole(given)
+    if failure := host.tell("file", name="chown", body={"paths": encoded(whole), "group": gid}).get("answer"):
         raise OSError(failure, os.strerror(failure), path)
 
 
@@ -239,7 +263,9 @@ def install() -> None:
     wrap(io, "open", _open)
     builtins.open = io.open
     os.register_at_fork(before=flush)  # A step in the child would otherwise write the buffers a second time.
-    for name in ("rename", "replace", "link") if SETTING.get("mounted") else ():
-        wrap(os, name, partial(_across_mount, name))
-    for name in ("chown", "lchown", "fchown") if SETTING.get("mounted") else ():
-        wrap(os, name, _change_group)
+    if SETTING.get("mounted"):
+        for name in "rename", "replace", "link":
+            wrap(os, name, partial(_across_mount, name))
+        for name in "chown", "lchown", "fchown":
+            wrap(os, name, _change_group)
+        wrap(os, "rmdir", _remove_mount)

@@ -1,0 +1,90 @@
+package workspace
+
+import (
+	"cmp"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A path that all starts share is mounted on a placeholder in the copy, or linked from there. The script may move or remove that.
+
+const (
+	// maxMounts keeps below the number of arguments that bubblewrap takes.
+	maxMounts = 2000
+	// A file of so many bytes is worth a mount, if it cannot be linked.
+	leastMountedBytes = 16 << 20
+)
+
+// canMount reports whether the copies can have the paths of the user's folders.
+func (w *Workspace) canMount() bool {
+	if w.IsPrivate() {
+		return w.isMounted
+	}
+	mounts := 0
+	for _, r := range w.roots {
+		mounts += len(r.skipped)
+	}
+	return mounts <= maxMounts && w.start.CanMount()
+}
+
+// shareOthers leaves out of a copy the large files that are as the job found them, and that the user can neither change nor link.
+func (r *root) shareOthers() {
+	for _, name := range r.Files.names() {
+		it, path := r.Files[name], filepath.Join(r.Root, name)
+		var found unix.Stat_t
+		if it.Size >= leastMountedBytes && r.Kept[name].Hash == "" && r.now[name].Look == it.Look && len(r.skipped) < maxMounts/4 &&
+			unix.Lstat(path, &found) == nil && int(found.Uid) != os.Getuid() && unix.Faccessat(unix.AT_FDCWD, path, unix.W_OK, unix.AT_EACCESS) != nil {
+			r.skipped[name] = true
+		}
+	}
+}
+
+// followMounts does to each shared path what the script has done to its placeholder.
+func (w *Workspace) followMounts(r *root, users *userFolder) (err error) {
+	lost := map[uint64]string{}
+	for name, it := range r.mounts {
+		if it.exists() && (r.Shared[name] || r.Files[name].exists()) && w.rootOf(filepath.Join(r.Root, name)) == r && !r.isMount(name) {
+			lost[it.Inode] = name
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	found, err := list(r.Private, 0, func(string, version) bool { return false })
+	now := map[string]string{}
+	for name, it := range found {
+		if was, isLost := lost[it.Inode]; isLost && isStill(filepath.Join(r.Private, name), r.mounts[was]) {
+			now[was] = name
+		}
+	}
+	for _, was := range slices.Sorted(maps.Values(lost)) {
+		name, isMoved := now[was]
+		switch {
+		case err != nil:
+			return err
+		case !isMoved:
+			err = cmp.Or(users.clear(was), users.moveAside(was))
+		default:
+			r.mounts[name], r.skipped[name] = r.mounts[was], true
+			if !exists(filepath.Join(r.Root, name)) { // Otherwise an earlier start has moved it.
+				err = users.move(was, name)
+			}
+		}
+		delete(r.mounts, was)
+	}
+	return err
+}
+
+func (r *root) isMount(name string) bool {
+	return r.mounts[name].exists() && isStill(filepath.Join(r.Private, name), r.mounts[name])
+}
+
+// isStill reports whether a path has the very file, folder or link that had a version.
+func isStill(path string, was version) bool {
+	it := versionOf(path)
+	return it.Inode == was.Inode && it.Mode.Type() == was.Mode.Type() && bornAt(path) <= was.Changed
+}

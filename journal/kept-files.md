@@ -39,7 +39,7 @@ A cancelled or terminated job logs nothing more, so its script's files were dele
 | **The runner stores a list of the files under a fixed key, and then the files** | The log does not name them, so evidence does not pin them and a rerun does not compare them. |
 
 Only the last was built. A claim's key need not be its content's hash, and the store refuses a second content for one key, so the list is written once and no format changed. Only the job's runner may store it,
-or anything else after the end. The list goes first, so whatever the owner's limit or the loss of the runner keeps out is still named. If not even the list fits, nothing is.
+or anything else after the end. The list goes first, so whatever the owner's limit or the loss of the runner keeps out is still named. The list itself may pass that limit.
 A summary waits until the runner has let the job go, and until then the status is `not confirmed`.
 
 ## Seeing what is read

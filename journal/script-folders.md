@@ -93,6 +93,7 @@ Only the first and last were built.
 - Compiled code that updates a hard-linked large file changes the user's own at once. So does a program that is not given its name, or is given one of over 4 GiB.
 - A large file that has changed stops a resume that opens it, even only to add to it. Without mounts or leases, or above 1,000 such files, the resume does not begin. Its stand-in uses no blocks, as `du` shows.
 - A program that walks the folder during a resume, hidden folders included, finds the copy.
+- A repository or an environment in a copy is a mount. Python can move or remove it, but another program can only move the folder around it. Above 2,000 of them, the copy has links and another path.
 - A resume cannot rename its own folder. Unless root runs it, bubblewrap shows it other users' files as nobody's, and ignores set-user-ID bits.
 - A new folder may [lack a file](limits.md#a-removed-file-and-a-missing-one) that the job first found. In one, a first file that differs is treated like a changed large one, and a file with a credential's name is taken as it is.
 - NFS and macOS have not been tried. Their paths were, by turning off inotify and mounts.

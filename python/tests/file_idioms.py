@@ -47,6 +47,13 @@ def scratch(n):
 def pack(n):
     with gzip.open("packed.gz", "at") as file: file.write(str(n))
 def sh(line): return subprocess.check_output(line, shell=True, text=True)
+def by_time(folder): return sorted(os.listdir(folder), key=lambda name: os.path.getmtime(f"{folder}/{name}"))
+def stamp(name, make):
+    os.makedirs("stamps", exist_ok=True), time.sleep(0.02), os.path.exists(f"stamps/{name}") or make(P("stamps", name))
+    return by_time("stamps")
+def borrow(name):
+    os.rename(name, f"{name}.busy"), print("busy")
+    return P(f"{name}.busy/gain").read_text(), os.rename(f"{name}.busy", name)
 def meaning(path):
     if path.is_symlink(): return os.readlink(path)
     if path.is_dir(): return "folder"
@@ -63,6 +70,7 @@ def files(folder):
     return {name: meaning(P(folder, name)) for name in names if not re.match("mine|reprise-job|.*__pycache__", name)}
 """
 TAIL = "reprise.set_result([found, files('.')]), print('end')\n"
+MONTHS = ["jan", "feb", "mar", "apr", "may"]
 FILES = {
     "rows.csv": "n\n0\n",
     "counter.json": "10",
@@ -74,6 +82,9 @@ FILES = {
     "run.log": "yesterday\n",
     ".hidden/count": "0",
     "solver.sh": 'echo $(($1 * $1)) > "energy-$1.out"; echo $1 >> solver.log\n',
+    **{f"{folder}/{name}/gain": name for folder in ("calibrations", "samples") for name in MONTHS},
+    "mine-notes": "Monday",
+    "mine-raw/day": "1",
     **{f"inbox/{part}-{n}": str(n) for part in range(5) for n in range(5)},
 }
 DATABASES = ["closed.db", "open.db", "wal.db"]
@@ -133,6 +144,11 @@ IN_TURN = [
     "P('tool').write_text(str(n)), os.chmod('tool', 0o755 if n % 2 else 0o644)",
     "shutil.copy('counter.json', f'backup-{n}')",
     "os.path.exists(f'once-{n}') or P(f'once-{n}').write_text('PART')",
+    "by_time('calibrations')",
+    "stamp(f'{9 - n}-PART', P.touch if n % 2 else P.mkdir)",
+    "borrow('samples/feb')",
+    "sh('mv samples/mar samples/mar.busy; cat samples/mar.busy/gain; mv samples/mar.busy samples/mar')",
+    "sh('chmod -R u+r . 2>/dev/null || true')",
 ]
 WAYS = [
     ("result = [work(n) for n in items]", IN_TURN),

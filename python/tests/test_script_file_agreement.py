@@ -18,11 +18,12 @@ from contextlib import closing, suppress
 
 import psutil
 from cluster import PATIENCE_S, Cluster, Runner
-from file_idioms import DATABASES, FILES, HEAD, compose
+from file_idioms import DATABASES, FILES, HEAD, MONTHS, compose
 from script_runs import finished, without_mounts
 
 SEEDS = range(*map(int, os.environ.get("FILE_SEEDS", "0:6").split(":")))
-MANNERS = ["here", "without mounts", "on a runner", "moved", "here", "here"]
+MANNERS = ["here", "without mounts", "on a runner", "moved", "here", "another machine"]
+_OWN = shutil.ignore_patterns("reprise-job-*")
 _READERS: dict = {}
 exec(HEAD.replace("sys.addaudithook(count)", ""), _READERS)
 
@@ -38,8 +39,10 @@ class Trial:
     def place(self, name):
         (folder := self.folder / name / "project").mkdir(parents=True)
         for name, text in (FILES | {"main.py": self.source}).items():
-            (folder / name).parent.mkdir(exist_ok=True)
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
             (folder / name).write_text(text)
+        for n, month in enumerate(MONTHS):
+            os.utime(folder / "calibrations" / month, (n + 1, n + 1))
         for name in DATABASES:
             with closing(sqlite3.connect(folder / name)) as db:
                 db.executescript("pragma synchronous = off; create table t(n); insert into t values (100)")
@@ -55,6 +58,23 @@ class Trial:
         self.notes[folder] = self.notes.get(folder, "") + "more\n"
         with (folder / "mine.txt").open("a") as file:
             file.write("more\n")
+
+    def rearrange(self, folder):
+        """Between two starts, she also rewrites, moves, protects, removes and links files. All of that must stay."""
+        notes, raw = folder / "mine-notes", next(folder.glob("mine-raw*"))
+        for act in self.chance.sample(["rewrite", "move", "protect", "remove", "link"], 2):
+            if act == "rewrite":
+                notes.write_text(str(self.chance.random()))
+            elif act == "move":
+                raw = raw.rename(f"{raw}+")
+            elif act == "protect":
+                raw.chmod(0o700), (folder / "rows.csv").chmod(0o600)
+            elif act == "remove":
+                notes.unlink(missing_ok=True)
+            else:
+                backup = folder.parent / f"backup-{self.chance.random()}"
+                shutil.copytree(folder, backup, symlinks=True, copy_function=os.link, ignore=_OWN)
+        self.hers[folder] = _hers(folder)
 
     def kill(self, folder, *arguments):
         """Returns the job. Its script dies at a call, or the command does after a line, or while it publishes."""
@@ -74,14 +94,20 @@ class Trial:
 
     def run_broken(self):
         job = self.kill(folder := self.place("broken"), "main.py")
-        folder = self.place("moved") if self.manner == "moved" and not self.has_ended(job) else folder
+        if self.manner in ("moved", "another machine") and not self.has_ended(job):
+            folder = self.place("moved")
+        if self.manner == "another machine":
+            self.environment["XDG_CACHE_HOME"] = str(self.folder / "cache")
         for _ in range(self.chance.randint(0, 2)):
             self.edit(folder)
             self.kill(folder, "--resume", job)
+        if self.manner == "here":
+            self.rearrange(folder)
         run = finished(self.start(folder, "--resume", job))
         assert run.state == "succeeded", run.stderr
         for each, text in self.notes.items():
             assert (each / "mine.txt").read_text() == text
+        assert all(_hers(each) == was for each, was in self.hers.items()), (_hers(folder), self.hers)
         if folder.parent.name == "moved" and not self.has_run_in(job, folder):
             folder = self.folder / "broken/project"
         assert _READERS["files"](folder) == self.files, (
@@ -121,7 +147,7 @@ class Trial:
         return set()
 
     def run(self):
-        began, self.notes = time.monotonic(), {}
+        began, self.notes, self.hers = time.monotonic(), {}, {}
         whole = finished(self.start(folder := self.place("unbroken"), "main.py"))
         assert whole.state == "succeeded", whole.stderr
         self.lines, self.files, self.seconds = len(whole.lines), _READERS["files"](folder), time.monotonic() - began
@@ -129,6 +155,12 @@ class Trial:
         got, wanted = job.result(2 * PATIENCE_S), whole.report["result"]
         assert got == wanted, f"job {job.id}: {[_differences(*each) for each in zip(got, wanted, strict=True)]}"
         shutil.rmtree(self.folder)
+
+
+def _hers(folder):
+    paths = [*folder.glob("mine*"), *folder.glob("mine*/*")]
+    found = {each: (each.stat().st_mode, each.is_file() and each.read_text()) for each in paths}
+    return found | {"rows": (folder / "rows.csv").stat().st_mode}
 
 
 def _differences(got, wanted):

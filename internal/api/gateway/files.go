@@ -46,7 +46,7 @@ func (g *Gateway) filesOf(ctx context.Context, id uint64) (files.Job, *outline, 
 	} else if g.files == nil {
 		return files.Job{}, nil, refuse(connect.CodeUnimplemented, "this node keeps no files")
 	}
-	return files.Job{ID: id, Submitted: job.submitted, Owner: job.owner, Lanes: job.lanes}, job, nil
+	return files.Job{ID: id, Submitted: job.submitted, Owner: job.owner, Lanes: job.lanes, HasEnded: job.ended}, job, nil
 }
 
 // takerOfFiles returns a job to whose files the caller may add.

@@ -26,6 +26,8 @@ type Job struct {
 	Lanes int
 	// Alone says that no other job is running, so that its pieces need not be paced.
 	Alone bool
+	// HasEnded says that a piece may belong to the list of what its script has left.
+	HasEnded bool
 }
 
 // claim returns the job's claim on some files.

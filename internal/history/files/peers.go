@@ -126,7 +126,7 @@ func (s *Store) takePiece(_ http.ResponseWriter, r *http.Request) error {
 	if _, err := io.ReadFull(r.Body, data); err != nil || !p.is(data) {
 		return errGarbled
 	}
-	return s.putHere(r.Context(), r.URL.Query().Get("owner"), p, data, r.URL.Query().Has("alone"))
+	return s.putHere(r.Context(), r.URL.Query().Get("owner"), p, data, r.URL.Query().Has("alone"), r.URL.Query().Has("ended"))
 }
 
 func (s *Store) givePiece(w http.ResponseWriter, r *http.Request) error {

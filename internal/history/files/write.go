@@ -88,9 +88,12 @@ func (s *Store) Put(ctx context.Context, job Job, size int64, from io.Reader) er
 	if query.Set("owner", job.Owner); job.Alone {
 		query.Set("alone", "")
 	}
+	if job.HasEnded {
+		query.Set("ended", "")
+	}
 	_, all, err := atHolders(ctx, s, job.lane(), func(ctx context.Context, node model.NodeID) (none struct{}, _ error) {
 		if node == s.config.Self {
-			return none, s.putHere(ctx, job.Owner, p, data, job.Alone)
+			return none, s.putHere(ctx, job.Owner, p, data, job.Alone, job.HasEnded)
 		}
 		return none, s.movePiece(ctx, node, piecePatience, "PUT", query, data, nil)
 	})
@@ -100,14 +103,14 @@ func (s *Store) Put(ctx context.Context, job Job, size int64, from io.Reader) er
 	return err
 }
 
-func (s *Store) putHere(ctx context.Context, researcher string, p piece, data []byte, alone bool) (err error) {
+func (s *Store) putHere(ctx context.Context, researcher string, p piece, data []byte, alone, hasEnded bool) (err error) {
 	o, step := owned{ownerOf(researcher), p}, p.size
 	if s.shelf.has(o) {
 		return nil
 	} else if !alone {
 		step, err = gentleStep, s.writes.await(ctx, researcher, p)
 	}
-	if err := cmp.Or(err, s.admit(researcher, cost(p.size), pieceMemory)); err != nil {
+	if err := cmp.Or(err, s.admitAs(hasEnded, researcher, cost(p.size), pieceMemory)); err != nil {
 		return err
 	}
 	return s.shelf.put(o, data, step)
@@ -158,7 +161,7 @@ func (s *Store) keepHere(ctx context.Context, c *historypb.FileClaim) (*reprisev
 		bytes += cost(o.size)
 	}
 	if known, _ := s.shelf.lookUp(idOf(c)); !known {
-		if err := s.admit(c.Owner, bytes, memoryOf(c)+int64(len(lacking))*pieceMemory); err != nil {
+		if err := s.admitAs(isList(c), c.Owner, bytes, memoryOf(c)+int64(len(lacking))*pieceMemory); err != nil {
 			return nil, err
 		} else if len(lacking) == 0 && s.config.Archive != nil && line.files.WaitN(ctx, s.backlog.cost(c)) != nil {
 			return nil, tooFast(c.Owner)

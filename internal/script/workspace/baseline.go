@@ -46,8 +46,8 @@ type baseline struct {
 	Earlier []string
 	// Publishing has the names that a start has begun to publish.
 	Publishing map[string]bool
-	// Published has what it was to give each.
-	Published map[string]Look
+	// Published has what those starts were to give each.
+	Published map[string][]Look
 	// Missed is the error of a script that lacked a file, and Then has the names that the user's folder had at that time.
 	Missed string
 	Then   map[string]bool
@@ -91,7 +91,7 @@ func loadBaseline(store string) (*baseline, error) {
 }
 
 func newBaseline(root, store string) *baseline {
-	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Unvouched: listing{}, Publishing: map[string]bool{}, Published: map[string]Look{}, store: store}
+	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Unvouched: listing{}, Publishing: map[string]bool{}, Published: map[string][]Look{}, store: store}
 }
 
 // save returns once the listing, and so the baseline, will outlast a power cut.

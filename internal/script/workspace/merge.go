@@ -307,7 +307,7 @@ func (m *merge) mayBeOthers(name string) bool {
 // isPublished reports whether the user's version is what an earlier resume has brought back, or had begun to.
 func (m *merge) isPublished(name string) bool {
 	it := m.theirs[name]
-	if then, is := m.Published[name]; is && it.Link == then.Link && (it.Link != "" || it.hasSameData(then)) {
+	if slices.ContainsFunc(m.Published[name], func(then Look) bool { return it.Link == then.Link && (it.Link != "" || it.hasSameData(then)) }) {
 		return true
 	}
 	return m.Publishing[name] && slices.ContainsFunc(m.Earlier, func(earlier string) bool {

@@ -144,11 +144,11 @@ func (p *publishing) steps() (steps []func() error) {
 		case !ours.exists() || p.saved[name] || !isDue && (!theirs.exists() || theirs.Mode.Type() != ours.Mode.Type()):
 			continue
 		case isDue:
-			p.saved[name], p.Published[name] = true, it.Look
+			p.saved[name], p.Published[name] = true, append(p.Published[name], it.Look)
 			steps = append(steps, func() error { return p.give(name, it) })
 		case ours.Mode.IsDir() && ours.Modified != p.given[name].Modified && theirs.Modified <= p.until:
 		case ours.isFile() && p.changed[name] && !p.mayBeOthers(name) && p.isSame(name): // The order of the times is then the script's.
-			p.saved[name], p.Published[name] = true, it.Look
+			p.saved[name], p.Published[name] = true, append(p.Published[name], it.Look)
 		case it.Mode == theirs.Mode && it.Group == theirs.Group:
 			continue
 		default:
@@ -195,7 +195,7 @@ func (p *publishing) give(name string, it version) error {
 	if to := p.inTheirs(name); it.isFile() && p.theirs[name].isFile() && exists(to) {
 		isSameFile := isStill(p.inCopy(name), p.built[name])
 		if isSameFile && hasMoreThanBytes(to) || (isSameFile || linksOf(to) == 1 || linksOf(p.inCopy(name)) > 1) && p.begins(name) {
-			if err := p.users.writeInto(name, p.inCopy(name)); !errors.Is(err, os.ErrPermission) {
+			if err := p.users.writeInto(name, p.inCopy(name)); !errors.Is(err, os.ErrPermission) && !errors.Is(err, unix.ETXTBSY) {
 				return err
 			}
 		}

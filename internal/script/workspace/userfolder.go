@@ -102,7 +102,9 @@ func (u *userFolder) place(name, from string, it Look) error {
 	defer os.Remove(draft)
 	switch {
 	case it.Mode.IsDir():
-		err = os.Mkdir(draft, 0o700)
+		if err = os.Mkdir(draft, 0o700); err == nil { // A start that is killed now must not leave a mode that passes for the user's.
+			_ = os.Chmod(draft, it.Mode|0o700) // Not every file system has modes.
+		}
 	case it.Link != "":
 		err = os.Symlink(it.Link, draft)
 	default:

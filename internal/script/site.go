@@ -263,7 +263,10 @@ func (at site) written(ctx context.Context, r *record.Record) (all []workspace.W
 				Size        int64
 				Updates     bool
 			}
-			Files []struct{ Found string }
+			Files []struct {
+				Found, Root string
+				Named       bool
+			}
 		}
 		if r.Entries[i].Op != record.OpStep {
 			continue
@@ -282,7 +285,10 @@ func (at site) written(ctx context.Context, r *record.Record) (all []workspace.W
 				continue // An earlier release does not say whether the file was the same before.
 			}
 			path := filepath.Join(homes[change.Home&1], string(name))
-			all = append(all, workspace.Written{Path: path, Hash: change.State, Start: *cmp.Or(change.Start, new(int64)), Size: change.Size, Found: string(found)})
+			all = append(all, workspace.Written{
+				Path: path, Hash: change.State, Start: *cmp.Or(change.Start, new(int64)), Size: change.Size, Found: string(found),
+				MayBeOthers: n < len(step.Files) && step.Files[n].Root != "" && !step.Files[n].Named,
+			})
 		}
 	}
 	return all

@@ -2,6 +2,7 @@
 
 import io
 import os
+import shutil
 import signal
 
 import psutil
@@ -123,3 +124,14 @@ def test_a_repository_goes_with_its_folder(scripts, away):
     scripts.to_the_end(HEAD + f"import shutil\nadd(1), stop(), {away}, {again}")
     heads = {each.parts[-3]: each.read_text() for each in scripts.folder.glob("*/.git/HEAD")}
     assert heads == {"solver": "new\n"} | ({"old": "old\n"} if "old" in away else {})
+
+
+def test_a_new_folder_may_have_what_the_user_wrote_during_a_step(scripts, elsewhere):
+    command = scripts.start(scripts.write(HEAD + "reprise.step(wait_for)('edit'), stop()"))
+    eventually((scripts.notes / "at edit").exists)
+    for folder in scripts.folder, elsewhere:
+        (folder / "paper").write_text("more")
+    (scripts.notes / "edit").touch()
+    job = finished(command).job
+    shutil.copy(scripts.folder / "main.py", elsewhere)
+    assert scripts.resume(job, elsewhere).state == "succeeded"

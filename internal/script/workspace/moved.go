@@ -12,6 +12,8 @@ type Written struct {
 	Start, Size int64
 	// Found is the file's hash before the step, if that is known.
 	Found string
+	// MayBeOthers says that the script did not name the file.
+	MayBeOthers bool
 }
 
 func holds(path string, start, size int64, hash string) bool {
@@ -23,7 +25,7 @@ func holds(path string, start, size int64, hash string) bool {
 func (w *Workspace) hasWork(r *root, written []Written) bool {
 	isAsFound := map[string]bool{}
 	for _, it := range written {
-		if w.rootOf(it.Path) != r {
+		if w.rootOf(it.Path) != r || it.MayBeOthers && len(w.start.First.Prints) > 0 { // The prints hide that anyway.
 			continue
 		}
 		here := r.now[nameIn(r.Root, it.Path)]

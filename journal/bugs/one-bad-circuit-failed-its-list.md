@@ -8,7 +8,8 @@
 
 **Fix.** A list that was refused is reported as not run, so the kit halves it until the bad circuit fails alone. After any other failure each circuit is told that its job failed, and may have run it.
 
-Qiskit does not say which exceptions mean that nothing was submitted, so `qiskit/vendor_errors.py` judges. A refusal is a `ValueError`, `TypeError`, `NotImplementedError` or `QiskitError`, an HTTP status of 4xx, or a class named for validation. It is none if it is a `JobError`, or if any of its causes is a fault of transport.
+Qiskit does not say which exceptions mean that nothing was submitted, so `qiskit/vendor_errors.py` judges. A refusal is a `ValueError`, `TypeError`, `NotImplementedError` or `QiskitError`, an HTTP status of 4xx, or a class named for validation. It is none if it is a `JobError`, or if any of its causes is a fault of transport, by its class or by its words.
+The words came later. An independent tester (a model) had a service take each job and answer 504, which its library raised as a plain `QiskitError`. One circuit was then submitted five times. A library that hides such a failure in other words can still do that.
 
 | Rejected | Why |
 |---|---|

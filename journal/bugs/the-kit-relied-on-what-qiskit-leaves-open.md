@@ -21,3 +21,5 @@ That call may be what runs the job, so it is repeated only if it failed, or is s
 **Cost.** A job of over a second may be polled by the vendor's own `result()` as well as by the kit, and its result may come up to a second later. Fetching at once was rejected, as quick jobs would pay that too.
 
 **A bug that this fix caused.** The kit first took any result for the job's end. The case of an earlier bug, whose job gives a result while it says that it runs, then had two jobs on one device again. Now a result ends the wait only if the job, asked once more, does not deny it: `test_a_job_keeps_its_device_while_it_says_that_it_runs_though_it_gives_a_result`.
+
+An independent tester (a model) found that one too, and a second. Once a job was done, the kit gave the fetch that it had begun a second to finish. Qiskit's own `result()` looks only every five seconds, so each job idled its device for a second, and one that ended in its window's last second was lost. That wait is now 20 ms: `test_a_finished_job_is_fetched_without_waiting_for_a_fetch_that_sleeps`.

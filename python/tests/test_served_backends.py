@@ -1,8 +1,11 @@
 """The kit relies on little more of a vendor's backend than Qiskit promises."""
 
 import json
+import os
 import threading
 import time
+from concurrent import futures
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -140,6 +143,10 @@ def answered(status):
         (QiskitError("too long"), True),
         (type("CircuitValidationError", (RuntimeError,), {})(), True),
         (answered(413), True),
+        (QiskitError("it has 512 gates"), True),
+        (QiskitError("the service answered 504 Gateway Timeout"), False),
+        (ValueError("HTTP 502"), False),
+        (QiskitError("the request timed out"), False),
         (answered(504), False),
         (ConnectionError(), False),
         (caused(QiskitError("no job was made"), type("ReadTimeout", (Exception,), {})()), False),
@@ -194,6 +201,29 @@ def test_a_job_keeps_its_device_while_it_says_that_it_runs_though_it_gives_a_res
     monkeypatch.setattr(agent, "_FETCH_AFTER_S", 0)
     (vendor := Vendor()).kind = Early
     assert spelled(BackendDevice("q", vendor)) == [0, 1, 2, 3] and vendor.jobs[0].asked_since > 5
+
+
+def test_a_finished_job_is_fetched_without_waiting_for_a_fetch_that_sleeps(monkeypatch):
+    class Drowsy(Job):
+        def status(self):
+            return JobStatus.DONE if is_asleep.is_set() else JobStatus.RUNNING
+
+        def result(self):
+            if not is_asleep.is_set():
+                is_asleep.set()
+                is_over.wait()
+            return super().result()
+
+    def wait(fetches, seconds):
+        waits.append(seconds)
+        return futures.wait(fetches, 0)
+
+    is_asleep, is_over, waits = threading.Event(), threading.Event(), []
+    monkeypatch.setattr(agent, "_FETCH_AFTER_S", 0)
+    monkeypatch.setattr(agent, "wait", wait)
+    (vendor := Vendor()).kind = Drowsy
+    assert spelled(BackendDevice("q", vendor)) == [0, 1, 2, 3] and sum(waits) < 0.1
+    is_over.set()
 
 
 def unimplemented(_):
@@ -266,6 +296,33 @@ def test_a_job_that_a_crash_has_left_ends_before_the_next_starts(monkeypatch, tm
     assert BackendDevice("q", vendor).run(command(1)).shots == ["01"] * SHOTS
     assert [each.state for each in vendor.jobs] == [JobStatus.CANCELLED, JobStatus.DONE]
     assert not list(tmp_path.glob("*/*/*"))
+
+
+@pytest.mark.parametrize("asked", ["retrieve_job", "status"])
+@pytest.mark.parametrize(
+    ("error", "age_s", "is_forgotten"),
+    [
+        (answered(404), 0, True),
+        (KeyError("old"), 0, True),
+        (QiskitError("Job not found"), 0, True),
+        (answered(429), 0, False),
+        (RuntimeError(), 0, False),
+        (RuntimeError(), 2 * 3600, True),
+    ],
+)
+def test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone(
+    monkeypatch, tmp_path, asked, error, age_s, is_forgotten
+):
+    def fail(*_):
+        raise error
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    vendor = Vendor()
+    vendor.retrieve_job = fail if asked == "retrieve_job" else lambda _: SimpleNamespace(status=fail)
+    (note := agent.JobNote("q", vendor)).write(Job(vendor, "old"))
+    os.utime(next(tmp_path.glob("*/*/*")), (time.time() - age_s,) * 2)
+    with nullcontext() if is_forgotten else pytest.raises(type(error)):
+        assert note.left() is None
 
 
 @pytest.mark.known_bug("the old job still runs")

@@ -36,8 +36,8 @@ from .vendor_results import positions, shots_in
 # A service is asked about a job at first after so long, and then less often the longer it takes.
 _LOCAL_POLL_S, _REMOTE_POLL_S, _LONGEST_POLL_S = 0.001, 0.06, 0.5
 _FETCH_RETRIES = 3
-# Some jobs move only while their result is asked for. That may be what runs them, so one who asks has time to finish.
-_FETCH_AFTER_S, _FETCH_GRACE_S = 1.0, 1.0
+# Some jobs move only while their result is asked for. Such a fetch ends with its job, but Qiskit's own may sleep on.
+_FETCH_AFTER_S, _FETCH_GRACE_S = 1.0, 0.02
 _UNANSWERED_BEFORE_FETCH = 10
 # A backend keeps all of a result's different outcomes, or with memory all its shots, in several copies.
 _MAX_RESULT_BITS = 1 << 27

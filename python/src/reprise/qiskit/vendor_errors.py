@@ -17,6 +17,9 @@ _PAUSES_S = (0.1, 0.4, 1.5, 2, 2, 2, 2)
 # Vendors and their HTTP libraries have classes of their own, and their packages need not be installed.
 _LOST = re.compile("Timeout|Connect|Transport|Network|Protocol|Unavailable|Server")
 _INVALID = re.compile("Valid|Invalid|Unsupported|Refus|Reject|TooLarge|TooLong|TooMany")
+# Some wrap every failure in one class, and keep only its words.
+_SAYS_LOST = re.compile(r"time[d -]*out|gateway|unavailable|connection|server error|(http|status|code)\W*5\d\d", re.I)
+_SAYS_UNKNOWN = re.compile(r"not\W?found|no\W?such|unknown\W?job|not exist", re.I)
 
 
 def patiently(read: Callable[[], T]) -> T:
@@ -40,10 +43,20 @@ def is_lost(error: BaseException) -> bool:
 
 def is_refusal(error: BaseException) -> bool:
     """Whether ``backend.run`` objected to what it was given. A JobError says that there is a job."""
-    if is_lost(error) or isinstance(error, JobError):
+    if is_lost(error) or isinstance(error, JobError) or _says(error, _SAYS_LOST):
         return False
     objects = isinstance(error, QiskitError | ValueError | TypeError | NotImplementedError)
     return objects or any(_http_status(each) >= 400 or _is_named(each, _INVALID) for each in _with_causes(error))
+
+
+def is_unknown(error: BaseException) -> bool:
+    """Whether the vendor says that it has no such job."""
+    is_missing = isinstance(error, LookupError) or any(_http_status(each) in (404, 410) for each in _with_causes(error))
+    return is_missing or (not is_lost(error) and _says(error, _SAYS_UNKNOWN))
+
+
+def _says(error: BaseException, words: re.Pattern[str]) -> bool:
+    return any(words.search(f"{type(each).__name__} {each}") for each in _with_causes(error))
 
 
 def _with_causes(error: BaseException | None) -> Iterator[BaseException]:

@@ -3,14 +3,17 @@
 import hashlib
 import logging
 import os
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from qiskit.providers import BackendV2, JobV1
 
-from .vendor_errors import is_lost
+from .vendor_errors import is_unknown
 
+# A vendor may have no clear way to say that it has forgotten a job, and the device must not stay down for that.
+_DOUBTED_FOR_S = 3600
 _log = logging.getLogger("reprise.provider")
 
 
@@ -44,19 +47,22 @@ class JobNote:
             _log.warning("cannot note a vendor's job, which would go on after a crash; set XDG_STATE_HOME: %s", error)
 
     def left(self) -> JobV1 | None:
-        """Returns the job that nobody has seen end. Raises if the vendor cannot be reached."""
-        job_id = ""
+        """Returns the job that nobody has seen end. Raises if the vendor gives no word of it."""
+        job_id, age = "", 0.0
         with suppress(OSError):
-            job_id = self._path.read_text()
+            job_id, age = self._path.read_text(), time.time() - self._path.stat().st_mtime
         if not (job_id and self._retrieve):
             return None
         _log.warning(
             "the vendor's job %s may still run, so no other starts; delete %s to forget it", job_id, self._path
         )
         try:
-            return self._retrieve(job_id)
+            job = self._retrieve(job_id)
+            with suppress(NotImplementedError):
+                job.status()  # Retrieving may ask the vendor nothing.
+            return job
         except Exception as error:
-            if is_lost(error):
+            if not is_unknown(error) and age < _DOUBTED_FOR_S:
                 raise
             _log.warning("the vendor no longer knows job %s: %s", job_id, error)
             return None

@@ -113,7 +113,7 @@ func (b *Bundle) addTree(name, from string) error {
 		if b.Manifest.Times == nil {
 			b.Manifest.Times = map[string]int64{}
 		}
-		b.Manifest.Times[name] = found.ModTime().UnixNano()
+		b.Manifest.Times[record.TimeKey(name)] = found.ModTime().UnixNano()
 	}
 	if !isFolder(from) {
 		return b.add(name, from, true)

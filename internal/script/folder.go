@@ -121,7 +121,7 @@ func (b *Bundle) write(ctx context.Context, folder string, files []record.File, 
 func (b *Bundle) date(folder string, files []record.File) {
 	for _, file := range files {
 		for name := file.Name; name != "." && filepath.IsLocal(name); name = path.Dir(name) {
-			if at, isKnown := b.Manifest.Times[name]; isKnown {
+			if at, isKnown := b.Manifest.Times[record.TimeKey(name)]; isKnown {
 				_ = os.Chtimes(filepath.Join(folder, name), time.Time{}, time.Unix(0, at)) // Not every file system lets it.
 			}
 		}

@@ -10,6 +10,9 @@ import (
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
+// maxManifestBytes leaves a little of what a job's arguments may have.
+const maxManifestBytes = 1<<20 - 4<<10
+
 // FitCluster is for one that may have runners of the last release, which install nothing. It refuses requirements that the user
 // has given. A script's own block is passed over with a warning, so that the script runs as it did under that release.
 func (b *Bundle) FitCluster(ctx context.Context, api *client.Client, isGiven bool, warn func(format string, args ...any)) error {
@@ -17,6 +20,9 @@ func (b *Bundle) FitCluster(ctx context.Context, api *client.Client, isGiven boo
 		if keeps, err := keepsFolders(ctx, api); err != nil {
 			return err
 		} else if !keeps {
+			b.Manifest.Times = nil
+		} else if len(encode(b.Manifest)) > maxManifestBytes {
+			warn("Warning: the inputs' names leave no room to record their times, so a runner or a rerun dates them anew.")
 			b.Manifest.Times = nil
 		}
 	}

@@ -26,7 +26,8 @@ const (
 	Mentions Use = "mentions"
 )
 
-// Unshare gives the script a file of its own in place of a hard link to a large one of the user's.
+// Unshare gives the script a file of its own in place of a hard link to a large one of the user's. Whoever has that open would
+// miss the script's writes, so then the link stays, and a version is set aside.
 func (w *Workspace) Unshare(path string, use Use) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -38,6 +39,13 @@ func (w *Workspace) Unshare(path string, use Use) error {
 	it, look := versionOf(path), versionOf(path).Look
 	if !it.isFile() || r.linked[it.Inode] == nil || use == Mentions && it.Size > min(maxCopiedForProgram, roomIn(r.Private)/4) {
 		return nil
+	} else if isOpen := mayBeOpen(path); isOpen && use == Mentions {
+		return nil
+	} else if isOpen {
+		users, _ := w.users(r)
+		defer w.tellOfSetAside(users)
+		delete(r.linked, it.Inode)
+		return errNoCopy(name, users.copyAside(name, path))
 	} else if use == Empties && unix.Access(path, unix.W_OK) == nil {
 		look.Size = 0
 	}
@@ -60,10 +68,27 @@ func (w *Workspace) Unshare(path string, use Use) error {
 			}
 		}
 	}
-	if delete(r.linked, it.Inode); err != nil && use != Mentions {
-		return fmt.Errorf("the script changes %s, of which its folder cannot take a copy: %w; make room, or %s", name, err, otherWays)
+	if delete(r.linked, it.Inode); use == Mentions {
+		err = nil
 	}
-	return nil
+	return errNoCopy(name, err)
+}
+
+func errNoCopy(name string, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("the script changes %s, of which its folder cannot take a copy: %w; make room, or %s", name, cause, otherWays)
+}
+
+// mayBeOpen is false only if the kernel grants a lease, which it does not while any process has the file open or mapped.
+func mayBeOpen(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	return takeLease(file) != nil
 }
 
 func roomIn(folder string) int64 {

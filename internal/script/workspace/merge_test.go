@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // tick returns once the clock that dates files has passed the present.
@@ -306,4 +309,31 @@ func TestTooManyRepositoriesAreLinkedAndNotMounted(t *testing.T) {
 	if len(w.Binds()) > 0 || versionOf(w.ScriptsSite().Working+"/7/.git").Link != j.in("7/.git") {
 		t.Fatalf("it has %d mounts", len(w.Binds()))
 	}
+}
+
+func TestALargeFileThatTheScriptHasOpenChangesOnlyOnceAVersionIsAside(t *testing.T) {
+	defer func(usual int64) { keptBytes = usual }(keptBytes)
+	keptBytes = 3
+	j := newJob(t, files{"large": "12345"})
+	j.crash(files{"log": "1"})
+	w := j.start(nil)
+	defer w.Close()
+	reader, err := os.Open(w.Site().Working + "/large")
+	check(t, errors.Join(err, w.Unshare(j.in("large"), Updates)))
+	defer reader.Close()
+	j.write(w, files{"large": "6"})
+	if seen, err := io.ReadAll(reader); string(seen) != "6" {
+		t.Fatalf("the reader has %q, with the error %v", seen, err)
+	}
+	j.wantKept(files{"large": "12345"})
+}
+
+func TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion(t *testing.T) {
+	knownbug.Fails(t, "large is destroyed")
+	defer func(usual int64) { keptBytes = usual }(keptBytes)
+	keptBytes = 3
+	j := newJob(t, files{"large": "12345"})
+	j.crash(files{"log": "1"})
+	j.start(files{"large": "6"}).Close()
+	j.wantKept(files{"large": "12345"})
 }

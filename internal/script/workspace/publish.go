@@ -54,17 +54,25 @@ func (w *Workspace) Publish(ctx context.Context) error {
 	return err
 }
 
-func (w *Workspace) publish(ctx context.Context, r *root) error {
+// users returns the user's own folder of a root that has a copy, and the one for the script's versions that cannot take their names.
+func (w *Workspace) users(r *root) (users, unpublished *userFolder) {
 	own, suffix := filepath.Join(r.Root, ownName(w.store.job)), r.Private[strings.LastIndexByte(r.Private, '-'):]
 	if !exists(own) && unix.Access(r.Root, unix.W_OK) != nil {
 		own = w.store.ownFolder()
 	}
-	users := &userFolder{top: r.Root, replaced: own + "/replaced" + suffix}
-	defer func() {
-		if len(users.setAside) > 0 {
-			w.start.Note("What the folder had as %s is now in %s.", someOf(users.setAside), users.replaced)
-		}
-	}()
+	replaced := own + "/replaced" + suffix
+	return &userFolder{top: r.Root, replaced: replaced}, &userFolder{top: own + "/unpublished" + suffix, replaced: replaced}
+}
+
+func (w *Workspace) tellOfSetAside(users *userFolder) {
+	if len(users.setAside) > 0 {
+		w.start.Note("What the folder had as %s is now in %s.", someOf(users.setAside), users.replaced)
+	}
+}
+
+func (w *Workspace) publish(ctx context.Context, r *root) error {
+	users, unpublished := w.users(r)
+	defer w.tellOfSetAside(users)
 	if err := w.followMounts(r, users); err != nil {
 		return err
 	}
@@ -72,7 +80,7 @@ func (w *Workspace) publish(ctx context.Context, r *root) error {
 	if err != nil {
 		return err
 	}
-	p := &publishing{merge: m, users: users, unpublished: &userFolder{top: own + "/unpublished" + suffix, replaced: users.replaced}}
+	p := &publishing{merge: m, users: users, unpublished: unpublished}
 	steps := p.steps()
 	if err = r.save(); err == nil {
 		err = p.carryOut(steps, func() error { return cmp.Or(context.Cause(ctx), w.CheckTurn()) })

@@ -69,6 +69,17 @@ func (u *userFolder) moveAside(name string) error {
 	return err
 }
 
+// copyAside keeps a version of a file that is about to be written.
+func (u *userFolder) copyAside(name, from string) error {
+	aside, err := u.vacancy(name)
+	if err = cmp.Or(err, copyFile(from, aside, versionOf(from).Look)); err == nil {
+		syncPath(aside)
+		syncPath(filepath.Dir(aside))
+		u.setAside = append(u.setAside, name)
+	}
+	return err
+}
+
 // move gives a free name to what has another.
 func (u *userFolder) move(name, free string) error {
 	from, err := u.path(name)
@@ -145,13 +156,9 @@ func (u *userFolder) writeInto(name, from string) (err error) {
 	defer func() { err = cmp.Or(err, target.Close()) }()
 	had := versionOf(path)
 	if !begins(from, path) {
-		aside, err := u.vacancy(name)
-		if err = cmp.Or(err, copyFile(path, aside, had.Look)); err != nil {
+		if err := u.copyAside(name, path); err != nil {
 			return err
-		}
-		syncPath(aside)
-		syncPath(filepath.Dir(aside))
-		if u.setAside = append(u.setAside, name); versionOf(path) != had {
+		} else if versionOf(path) != had {
 			return fmt.Errorf("another program is writing %s", path)
 		} else if err := target.Truncate(0); err != nil {
 			return err

@@ -348,8 +348,10 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 			break
 		}
 	}
+	began := time.Now()
 	if err := a.upload(store.Metered(ctx, &a.worked), segment, head, err); err != nil {
 		return err
 	}
+	a.turns.uploaded, a.turns.took = number+1, time.Since(began)
 	return a.Archive.confirm(ctx, segment)
 }

@@ -11,8 +11,14 @@ import (
 )
 
 // turnLength is how long each replica leaves a segment to one before it in the topology that makes no progress.
-// longestTurn is for one that does, since its own link may be what is slow.
-const turnLength, longestTurn = 15 * time.Second, time.Minute
+const turnLength = 15 * time.Second
+
+// One that makes progress may have a slow link of its own. So once the archive has fallen mostSlip further behind, the next races it for a segment.
+// Unless it is twice as quick, it rests for raceRest, or so many times as long as it took.
+const (
+	mostSlip, raceRest = 8 * time.Second, time.Minute
+	raceRestTimes      = 4
+)
 
 // stillSilent is how long a replica that has stood in for the others waits for their next answer.
 const stillSilent = 300 * time.Millisecond
@@ -55,13 +61,22 @@ type turns struct {
 	stirredAt, failedAt time.Time
 	// stoodIn says that none kept up when they were last asked.
 	stoodIn bool
+	// leastLag is the least age at which a segment has come up since the last failure or lost race, or 0.
+	leastLag time.Duration
+	racedAt  time.Time
+	// This replica last uploaded the segment before uploaded, which took so long.
+	uploaded uint64
+	took     time.Duration
+	// It has waited so long for the segment awaited, and the others needed theirs for the one before.
+	awaited        uint64
+	waited, theirs time.Duration
 }
 
 // noteFailure begins the turns again, since the store has probably failed the others too.
-func (t *turns) noteFailure() { t.stirredAt, t.failedAt = time.Now(), time.Now() }
+func (t *turns) noteFailure() { t.stirredAt, t.failedAt, t.leastLag = time.Now(), time.Now(), 0 }
 
 // hasTurn reports whether this replica is to upload a segment that no other has, and for which it has waited since some time. It stands in only
-// for those that make no progress, however old the segment is, since two uploads would halve the store's speed just when it has a backlog.
+// for those that make no progress or lose ground, however old the segment is, since two uploads would halve the store's speed just when it has a backlog.
 // It does not wait for one that is down, failing or catching up, since a disaster often begins with the loss of one machine.
 func (a *Archiver) hasTurn(ctx context.Context, segment uint64, closed, waiting time.Time) bool {
 	before, t := a.before(), &a.turns
@@ -89,6 +104,10 @@ func (a *Archiver) hasTurn(ctx context.Context, segment uint64, closed, waiting 
 		if peer == nil || peer.Archived+1 < segment || peer.Resting && time.Since(t.failedAt) > 2*retryAfter {
 			continue
 		}
+		// It is still busy with a segment that this replica has long since finished.
+		if t.uploaded == segment && peer.Archived < segment && time.Since(waiting) >= max(t.took, time.Second) {
+			continue
+		}
 		able++
 		if worked[before[i]] = peer.Worked; peer.Worked != t.worked[before[i]] {
 			t.stirredAt = time.Now()
@@ -96,5 +115,22 @@ func (a *Archiver) hasTurn(ctx context.Context, segment uint64, closed, waiting 
 		}
 	}
 	t.worked, t.stoodIn = worked, able == 0
-	return min(time.Since(closed), time.Since(t.stirredAt)) >= able*turnLength || time.Since(waiting) >= able*longestTurn
+	return min(time.Since(closed), time.Since(t.stirredAt)) >= able*turnLength || t.races(segment, closed, waiting, able*mostSlip)
+}
+
+// races reports whether the archive has slipped so far that this replica tries a segment beside one that is at work on it.
+func (t *turns) races(segment uint64, closed, waiting time.Time, slip time.Duration) bool {
+	if t.awaited != segment && t.uploaded != segment {
+		t.theirs = t.waited
+	}
+	t.awaited, t.waited = segment, time.Since(waiting)
+	quicker := t.took > 0 && 2*t.took < t.theirs
+	if lag := max(waiting.Sub(closed), 1); t.leastLag == 0 || lag < t.leastLag || t.uploaded == segment && !quicker {
+		t.leastLag = lag
+	}
+	if time.Since(closed) < t.leastLag+slip || !quicker && time.Since(t.racedAt) < max(raceRest, raceRestTimes*t.took) {
+		return false
+	}
+	t.racedAt, t.theirs = time.Now(), max(t.theirs, t.waited)
+	return true
 }

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -57,5 +59,17 @@ func TestADependentOfLargeResultsIsContinued(t *testing.T) {
 	corrected := &reprisev1.RerunRequest{Job: failed.Id, Source: "def main(args): return len(args['results'])"}
 	if _, err := c.operator.Continue(ctx, &reprisev1.ContinueRequest{Rerun: corrected}, nil); err != nil {
 		t.Error(err)
+	}
+}
+
+// A recovery or a restore forgets the change, unless the archive has its notice.
+func TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived(t *testing.T) {
+	knownbug.Fails(t, "it succeeds, though no archive has word of it")
+	broken := filepath.Join(t.TempDir(), "archive")
+	must(0, os.WriteFile(broken, nil, 0o600))
+	c, ctx := startClusterWith(t, nil, nil, func(c *testCluster) { c.archive = broken }), t.Context()
+	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{SharedWith: []string{"bob"}}})).Id
+	if _, err := c.operator.Amend(ctx, &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}}); err == nil {
+		t.Error("it succeeds, though no archive has word of it")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Its state lies in a closure, an alias and a loop over a dict. A large call's step changes that, and spans epochs before it fails.
@@ -276,5 +277,17 @@ func TestARecvKeepsItsTimeoutThroughFailedCalls(t *testing.T) {
 				t.Errorf("after %s, with restores %t, it gives %q", sent, restores, got)
 			}
 		}
+	}
+}
+
+func TestAFailedCallEndsNoServiceThatIsBusy(t *testing.T) {
+	knownbug.Fails(t, "the service has failed")
+	l := newLane(t)
+	l.mark(0)
+	l.decide(job1, startOf(t, fmt.Sprintf(timedService, "{i: [i] for i in range(3000)}", 5001), &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
+	l.mark(time.Second)
+	calls(5002, "1 if _ == 5000 else 'a'")(l)
+	if resultAfterCalls(l, 5) == "" {
+		t.Error("the service has failed")
 	}
 }

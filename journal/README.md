@@ -261,6 +261,7 @@ from, and *early trials* are the measurements behind it.
 | [promise-check-12](promise-check-12.md) | The outside check and every audit after the last fixes, and the promises that the rewrite of the manual lost |
 | [promise-check-13](promise-check-13.md) | Heavy lanes, soaks, three sites and the README, and two waits that stay open |
 | [checker-failures](checker-failures.md) | Six failures of the outside checker, and whether it or the product was wrong |
+| [ci-failures](ci-failures.md) | Every full run of the tests on real clocks, and the cause of each failure |
 | [review](review.md) | What a close reading found that no seed could |
 
 [bugs/](bugs/README.md) has one file for each bug: how it showed, who found it, its cause, its fix and its test. The README lists [those that are open](../README.md#known-issues), and [workarounds](workarounds.md) what helps.

@@ -1,40 +1,8 @@
 # Limits that no fix can end
 
-This page lists the cases in which Reprise can lose data or give a wrong answer, and then explains why each limit cannot be removed.
-Problems that only delay or refuse work are in [workarounds](workarounds.md). [Concepts](../docs/concepts.md#glossary) explains the terms.
+This page explains why each limit cannot be removed. The manual states each on the page that it concerns, as [the table below](#the-limits-and-their-tests) shows. Bugs and trade-offs are [among the open problems](workarounds.md).
 
-## Limits that can lose data or give a wrong answer
-
-### For operators
-
-| What can happen | What to do |
-|---|---|
-| Acknowledged inputs [can be lost](#a-false-word-of-a-loss) if `reprise cluster lost` names a node that is still alive, while another node runs on an old copy of its disk. | Name only a machine whose disk is gone. |
-| An old image of a cluster [can accept requests](#a-copy-of-a-whole-cluster), which the real cluster then lacks. | Empty an image's data folder before you start it. |
-| If the archive's disk is not mounted at first use, a cluster on one machine [archives into the folder beneath the mount point](#an-archive-beneath-a-missing-mount). | List the mount in `/etc/fstab`. The nodes then notice that it is missing. |
-| If all replicas of a lane go down just after it took an input, and the whole site is then lost, a restore [ends every lane at that input](#an-input-on-no-running-replica). The restore says what it gives up. | Bring a stopped lane back promptly. |
-| A recovery or restore can undo an `unshare`, a hold or a revocation that had not reached the archive. It warns of this. | Repeat such recent changes afterwards. |
-| A booking that survives a recovery or restore [runs whatever its job sends](restore-keeps-the-calendar.md#what-remains). It can repeat work that the job did early in the lost history, and it runs even if the job was cancelled there. | Ask owners to check their bookings, and cancel those that are no longer wanted. |
-| Checkpoints that the first three releases stored [are loaded without a check](#a-checkpoint-of-the-first-three-releases), so damage in one goes unnoticed. | Run `reprise replay` from the beginning while the old history is still kept. |
-| After someone leaves, their running jobs and schedules [go on charging their project](#a-leaver-who-never-calls-again). | Run `reprise token revoke --user NAME`. |
-| If the clocks of most journal nodes are ahead when the cluster starts, it [believes them](#clocks-that-are-ahead-at-a-start). Windows then end early. | Check the clocks before a start. |
-
-### For providers
-
-| What can happen | What to do |
-|---|---|
-| Equipment that goes on for longer than its `stops_within`, or without one for over 5 s past its window, [can still be busy](#a-frozen-agent) when the next agent sends commands. | State `stops_within` truthfully, and have the equipment [refuse an old agent](../docs/providers.md#crashes-and-upgrades). |
-| An agent notes in a file in `/dev/shm` [which commands it has begun](bugs/a-command-that-never-began-was-unknown.md). If someone overwrites that file with an older version, a command can run twice. | Never restore that file. It is safe for it to be missing. |
-
-### For researchers who resume scripts
-
-| What can happen | What to do |
-|---|---|
-| A resume runs the script from its first line, so it [can change a file a second time](script-folders.md#limits) if that file is outside the script's folder and the working folder. | Write results inside those folders, or with `reprise.save`. |
-| Under `--in-place`, that [can happen to any file](#a-counter-and-a-checkpoint). | Resume without the flag where you can. |
-| Without bubblewrap, a program that the script starts can read an outdated file, if it uses the file's full path. | Install bubblewrap, or pass relative paths. |
-| Reprise warns of data files that a script reads but that are not in its record. It [misses a file](#who-read-a-file) if another program works out the name, or if compiled code reads it from a folder that the script never mentions. | Pass every data file with `--input`. |
-| If a job began without a copy of its folder, a resume in another folder [may read a file that the job itself wrote](#a-found-file-and-a-written-one). The resume names such files. | Remove those that the job wrote, and resume again. |
+An independent reading (by a model) found that several proofs here prove less than their limits claimed. Those sections now begin with **An open bug**, and say what would end it.
 
 ## How to read the proofs
 
@@ -68,23 +36,16 @@ The proofs use a few terms that the manual does not need:
 | A machine that never returns | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAMajorityGoesOnUnaidedAfterAPowerCutTakesAMachine` |
 | A false word of a loss | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAFalseWordOfALossCostsEntriesOnlyBesideAStaleDisk` |
 | The end of an absence | [Lost machines](lost-machines.md#absences) | `TestAbsentReplicaStandsInAndIsThenWaitedFor`, `TestAnAbsenceThatCannotEndNamesTheCommandThatEndsIt` |
-| A growth that nobody saw | [The census](census.md#what-goes-unnoticed) | `TestGrownLaneIsNotForkedByItsFounders`, without witnesses |
-| Spares that are down | [When something breaks](../docs/recovery.md#a-dead-disk-or-machine) | `TestAfterAPowerCutDeadSparesMustBeNamed` |
-| Clocks that are ahead at a start | [Clocks](clocks.md#what-remains) | `TestAClusterThatStartsBelievesOnlyALikelyStop` |
+| A growth that nobody saw | [Concepts](../docs/concepts.md#the-five-promises) | `TestGrownLaneIsNotForkedByItsFounders`, without witnesses |
 | Two clocks | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOneClockThatIsAheadIdlesNoDeviceOnTwoMachines` |
 | Paused virtual machines | [When something breaks](../docs/recovery.md#wrong-clocks) | `TestOnlyMostOfSeveralClocksPutTheTimeInDoubt` |
 | A missed revocation | [Running a cluster](../docs/operations.md#let-people-in) | `TestALoneNodeWithNoArchiveRefusesWhatWasRevokedInItsAbsence` |
 | A lone node with sealed keys | [Credentials](credentials.md#what-it-costs-and-what-is-left) | `TestALoneNodeWithSealedKeysGivesItsStatus` |
 | A frozen agent | [Connecting devices](../docs/providers.md#crashes-and-upgrades) | `TestADeviceIsLeftAloneThoughItsAgentIsFrozen` |
-| Python's lock | [Connecting devices](../docs/providers.md#serve-your-own-devices) | `test_a_simulator_of_the_providers_own_holds_up_no_other_device`, `test_a_device_that_keeps_the_providers_lock_is_not_taken_for_paused` |
-| A leaver who never calls again | [Running a cluster](../docs/operations.md#let-people-in) | None. What can be known is tested: `TestARefusalPausesSchedulesAndDropsProjectsUntilTheNextLogin` |
-| A checkpoint of the first three releases | [Earlier semantics](../docs/earlier-semantics.md) | None |
-| Who read a file | [Scripts](../docs/scripts.md) | `test_what_the_user_reads_beside_a_script_is_not_named` demands the limit |
-| A removed file and a missing one | [Scripts](../docs/scripts.md#resuming) | None |
 | A found file and a written one | [Scripts](../docs/scripts.md#resuming) | `test_a_moved_folder_is_not_changed_twice_though_the_job_began_without_a_baseline` demands the note |
 | A counter and a checkpoint, under `--in-place` | [Scripts](../docs/scripts.md#resuming) | None. Without the flag both are right: `test_a_resume_gives_what_an_unbroken_run_would` |
 
-The tests of one copy, replaced folders, a false word, an absence, a growth, spares and clocks at a start demand the limit. The others demand its opposite, and are marked as expected to fail.
+The tests of one copy, replaced folders, a false word, an absence and a growth demand the limit. The others demand its opposite, and are marked as expected to fail.
 
 ## A copy of a whole cluster
 
@@ -175,7 +136,7 @@ If no file of theirs names the newcomers, the runs are the same. The first must 
 
 ## Spares that are down
 
-**The limit.** After a power cut, a lane waits even for a spare journal node that stays down.
+**An open bug.** After a power cut, a lane waits even for a spare journal node that stays down. This is a trade-off: the cluster could remove a spare that has long been dead.
 
 Three replicas and three workers run beside a spare, drained or not. In one run all stop, and all but the spare start again. In the other, only replica 3 and the workers stop then, while replicas 1 and 2 are copied.
 The lane grows to five, onto the spare and a new node. After a power cut the copies start, with replica 3 and the workers. The same nodes have the same disks in both runs, so the first waits or the second forks.
@@ -185,7 +146,7 @@ For the same reason, an even lane that loses a replica in a power cut waits if a
 
 ## Clocks that are ahead at a start
 
-**The limit.** A starting cluster believes its clocks if most of them are ahead.
+**An open bug.** A starting cluster believes its clocks if most of them are ahead. Workers' and agents' clocks could veto the jump. Only a cluster in which every clock is wrong has no way to tell.
 
 In one run, a cluster is founded, or starts after a stop, at the time that all its clocks show. In the other that happens earlier, and all clocks are ahead by the difference. Nothing but a clock tells the time across a reboot, so both get the same dates.
 
@@ -218,10 +179,10 @@ Lineages change nothing, since a node of the same lineage is the one that is ask
 
 ## An archive beneath a missing mount
 
-**The limit.** A cluster on one machine may archive into a mount point whose disk is not mounted.
+**An open bug.** A cluster on one machine may archive into a mount point whose disk is not mounted. The operator could say that an archive on the data's own file system is meant, and nodes could refuse it otherwise.
 
 In one run, a cluster on one machine is founded with an empty folder as its archive. In the other, that folder is a mount point, and a script mounts it later. The nodes see the same, and must archive there in the first.
-The proof does not cover mounts that the machine lists. Of those, nodes heed only `/etc/fstab`, and not systemd's units or an automounter's maps.
+The proof does not cover mounts that the machine lists. Nodes heed `/etc/fstab`, systemd's units and autofs.
 
 ## Lists without an archive or a catalog
 
@@ -232,7 +193,7 @@ Two histories differ in a job that the grid has forgotten, and that the logs hav
 
 ## An input on no running replica
 
-**The limit.** A restore cannot go past an input that never reached the archive, in any lane.
+**An open bug.** A restore cannot go past an input that never reached the archive, in any lane. The proof assumes that the input is gone, but running workers were fed it, and could hand it on.
 
 A job ends with the value of a message, and every replica of its lane goes down before that is archived. Lane 0 holds the job's end and its hash, and all later epochs of every lane rest on those. A replay must derive both from the message.
 That is in no archive, and cannot be had from a hash. So a restore [ends every lane there](stalled-lanes.md#what-is-still-lost), or does not replay. `TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone` is marked, and the restore says what it gives up.
@@ -270,7 +231,7 @@ a device that runs freely goes on past it, and each restart would idle devices f
 
 ## Stated windows before a long turn
 
-**The limit.** A request for a long window waits for as long as bookings at fixed times leave no gap for it.
+**An open bug.** A request for a long window waits for as long as bookings at fixed times leave no gap for it. This is a choice of policy: a fixed booking could be charged for the gap that it spoils.
 
 A researcher books a short calibration every half hour for weeks, within their allowance, on a device for which nobody waits. In one run that stays so, and the windows must be granted. In the other a request for an hour comes next.
 The grid has the same inputs until then, so it grants them in both. A stated window never moves, and a turn is never split, so the request waits for their end. The proof does not cover [windows that are booked after the request](bugs/later-stated-times-pass-a-request.md).
@@ -292,7 +253,7 @@ The proof does not cover the threshold of a second, under which no stall is repo
 
 ## Python's lock
 
-**The limit.** In a Python provider, a device that holds the interpreter's global lock affects the other devices.
+**An open bug.** In a Python provider, a device that holds the interpreter's global lock affects the other devices. It is a cost of one shared process, which `isolated=True` avoids.
 
 **It holds up other devices.** While device A holds the lock, nothing else runs in its interpreter, so A or its neighbour B must be in another process, with a copy of the program's objects. A provider may write an A that changes B's calibration and then computes.
 If A was moved, its change stays in the copy. If B was moved, it cannot learn of the change, since reading it takes the lock. So B waits or gives wrong shots, as [a default that moved such backends](bugs/a-backend-forked-unasked.md) did.
@@ -356,7 +317,7 @@ A move gives the second a wrong answer, so [both wait](sessions-keep-their-devic
 
 ## Who read a file
 
-**The limit.** Reprise cannot name every unrecorded file that a script reads.
+**An open bug.** Reprise cannot name every unrecorded file that a script reads. A filter on calls would tell.
 
 In one run, a script starts a program that works out a file's name and reads it. In the other, the program reads nothing, and the user's editor reads that file meanwhile.
 To an unprivileged listener, `inotify` and times of access never say who read, and `fanotify` says only "not you". The first must be named, and the second must not put a private file's name into a record that may be shared.
@@ -364,7 +325,7 @@ The proof covers watching. Tracing or filtering every call would tell, and [chan
 
 ## A removed file and a missing one
 
-**The limit.** A script that resumes in a new folder may lack a file that it first found.
+**An open bug.** A script that resumes in a new folder may lack a file that it first found. The record lists every first name, so a resume could stop when the script lists a folder that lacks one.
 
 A job removes a file that it never read, and is killed. Its folder is moved to a machine without the cache. In another run, the job is killed just before the removal, and the user makes a new folder without that file.
 Record and folder are the same, and a new folder may lack files, so both go on without it. Nothing is changed twice, but a script that counts its files counts one fewer.
@@ -388,7 +349,7 @@ The proof covers only a resume that takes the folder as it is. By default a resu
 
 ## A leaver who never calls again
 
-**The limit.** The jobs and schedules of someone who has left go on charging their project until an operator revokes their access.
+**An open bug.** The jobs and schedules of someone who has left go on charging their project until an operator revokes their access. The cluster could ask the provider with a credential of its own, or pause schedules after a month without a login.
 
 In one run a member of a project goes on leave for a month, while their schedule runs. In the other, the identity provider removes them on the first day. The cluster holds no credential of theirs, and can ask the provider only when they use a login.
 So it has the same inputs in both. The first schedule must run and charge the project, and so the second does too. A limit on how long a login's projects last would break the first run, and only shorten the second.
@@ -396,7 +357,7 @@ The operator's `token revoke --user` is the input that tells them apart. The pro
 
 ## A checkpoint of the first three releases
 
-**The limit.** Damage in a checkpoint of the first three releases goes unnoticed when it is loaded.
+**An open bug.** Damage in a checkpoint of the first three releases goes unnoticed when it is loaded. While the earlier log is kept, a replay in the background could report the damage.
 
 Those releases stored a checkpoint's bytes with no digest that covers them. In one run, a worker stored a job's counter as 6 because it was 6. In the other it was 7, and a bit flipped before the bytes were hashed.
 Once the log before that checkpoint is gone, both leave the same files, and the first must open. So the second opens too.

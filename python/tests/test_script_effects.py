@@ -394,3 +394,15 @@ def test_without_mounts_a_resume_does_not_see_the_crashs_files_by_a_whole_path(s
     source = f"home = {str(scripts.folder)!r}; print({probe}); open('done', 'w'); client.devices(), crash()"
     last = scripts.resume(scripts.run(source).job)
     assert (last.state, last.lines) == ("interrupted", []) and "in full" in last.report["error"]
+
+
+@pytest.mark.known_bug("the setting is lost")
+def test_a_skipped_step_leaves_a_librarys_setting_as_it_did(scripts):
+    source = """
+        import csv
+        @reprise.step
+        def configure(): csv.field_size_limit(5)
+        configure(), crash()
+        reprise.set_result(csv.field_size_limit())
+    """
+    assert scripts.to_the_end(source)[-1].report["result"] == 5, "the setting is lost"

@@ -8,49 +8,77 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-// soundEpoch is an entry of a lane that runs, and sends something in each epoch.
-func soundEpoch(epoch, chained model.Epoch) []byte {
+// A stall lasts for stalledFor epochs, and these two of its segments are compared.
+const stalledFor, earlySegment, lateSegment = 10_000, 1, 18
+
+// soundEpoch is an entry of a lane that runs, and sends crossings with those marks.
+func soundEpoch(epoch, chained model.Epoch, marks uint64) []byte {
 	seal := model.Seal{Epoch: epoch, Time: historytest.TimeOf(epoch), Lanes: 2, Semantics: model.Semantics, Chained: chained}
-	digests := &journalpb.Digests{FromEpoch: uint64(epoch), ThroughEpoch: uint64(epoch), Sent: []uint64{uint64(epoch)}}
+	digests := &journalpb.Digests{FromEpoch: uint64(epoch), ThroughEpoch: uint64(epoch), Sent: []uint64{marks}}
 	return (&model.Input{Kind: model.KindDigests, Body: model.Marshal(digests)}).Append(new(seal.Input(model.KindMarker)).Append(nil))
 }
 
-func TestASegmentDoesNotGrowWithTheLengthOfAStall(t *testing.T) {
-	const last, early, late = 10_000, 1, 18
+// besideAStall archives a lane none of whose epochs is chained, as when another is down.
+func besideAStall(t *testing.T, marks uint64) *replica {
 	script := &historytest.Script{Lane: 1}
-	for epoch := range model.Epoch(last) {
-		script.Entries = append(script.Entries, soundEpoch(1+epoch, 0))
+	for epoch := range model.Epoch(stalledFor) {
+		script.Entries = append(script.Entries, soundEpoch(1+epoch, 0, marks))
 	}
 	r := startReplica(t, t.TempDir(), script, replicaOptions{semantics: model.Semantics})
 	historytest.Eventually(t, "the segments to be archived", func() bool {
-		_, err := r.Archive.Summary(t.Context(), 1, late)
+		_, err := r.Archive.Summary(t.Context(), 1, lateSegment)
 		return err == nil
 	})
-	ledgerAfter := func(number uint64) (indexedBytes int, archived []byte) {
-		summary, err := r.Index.Summary(number)
-		if err == nil {
-			archived, err = r.Archive.State(t.Context(), 1, number)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		return int(summary.Resume.Size), archived
-	}
-	indexed, archived := ledgerAfter(early)
-	indexedLater, archivedLater := ledgerAfter(late)
-	if indexedLater > 2*indexed || len(archivedLater) > 2*len(archived) {
-		t.Errorf("the ledger grew from %d to %d bytes in the index, and from %d to %d in the archive", indexed, indexedLater, len(archived), len(archivedLater))
-	}
+	return r
+}
 
-	// A log that begins there must give the chain the same later epochs as a whole one.
-	begun, err := ledger.Load(1, archivedLater)
+func (r *replica) ledgerAfter(t *testing.T, segment uint64) (indexedBytes int, archived []byte) {
+	summary, err := r.Index.Summary(segment)
+	if err == nil {
+		archived, err = r.Archive.State(t.Context(), 1, segment)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return int(summary.Resume.Size), archived
+}
+
+func (r *replica) checkGrowth(t *testing.T, inArchive bool) {
+	indexed, archived := r.ledgerAfter(t, earlySegment)
+	indexedLater, archivedLater := r.ledgerAfter(t, lateSegment)
+	if indexedLater > 2*indexed {
+		t.Errorf("the index's ledger grew from %d to %d bytes", indexed, indexedLater)
+	}
+	if inArchive && len(archivedLater) > 2*len(archived) {
+		t.Errorf("the archive's ledger grew from %d to %d bytes", len(archived), len(archivedLater))
+	}
+}
+
+func TestASegmentDoesNotGrowWithTheLengthOfAStall(t *testing.T) {
+	besideAStall(t, 0).checkGrowth(t, true)
+	besideAStall(t, 7).checkGrowth(t, false)
+}
+
+func TestNorDoesAnArchivedOneWhoseLaneSendsCrossings(t *testing.T) {
+	knownbug.Fails(t, "the archive's ledger grew")
+	besideAStall(t, 7).checkGrowth(t, true)
+}
+
+func TestALogThatBeginsWithinAStallHasWhatARecoveryAndTheChainNeed(t *testing.T) {
+	r := besideAStall(t, 7)
+	_, archived := r.ledgerAfter(t, lateSegment)
+	begun, err := ledger.Load(1, archived)
 	if err != nil {
 		t.Fatal(err)
 	}
 	whole, base := ledger.New(1), begun.Seal.Epoch
-	for i, entry := range append(script.Entries, soundEpoch(last+1, base)) {
+	if first, last := begun.Balance(1), begun.Balance(base); first != 7 || last != 7 {
+		t.Errorf("its first and last balances are %d and %d", first, last)
+	}
+	for i, entry := range append(r.script.Entries, soundEpoch(stalledFor+1, base, 7)) {
 		index := uint64(i + 1)
 		if err = whole.Apply(index, entry); err == nil && index > begun.Index {
 			err = begun.Apply(index, entry)

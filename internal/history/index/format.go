@@ -61,7 +61,7 @@ func (b *builder) encode() []byte {
 		}
 	}
 	summary.Timeline = section(model.Marshal(b.timeline))
-	summary.Resume = section(model.Marshal(&historypb.Resume{Ledger: b.books.SaveBase(), Unmatched: b.unmatched}))
+	summary.Resume = section(model.Marshal(&historypb.Resume{Ledger: b.books.SavePlace(), Unmatched: b.unmatched}))
 	summary.Cells = section(table)
 
 	encoded := model.Marshal(summary)

@@ -27,14 +27,19 @@ func CheckTopology(t *journalpb.Topology) error {
 // Save returns the ledger as an encoded journalpb.LaneState.
 func (l *Ledger) Save() []byte { return l.Streams.saveInto(l.stateButStreams()) }
 
-// SaveBase is Save for the end of a segment. A log begins there only once every epoch so far is chained, so it leaves out what
-// the chain still needs of them. While a lane is down that grows without end, and each segment would repeat it.
-func (l *Ledger) SaveBase() []byte {
-	base := *l
+// SaveBase is Save for the end of an archived segment. A log begins there only once every epoch so far is chained, so it leaves out their
+// digests, which grow without end while a lane is down. Their balances stay: by those a recovery tells whether another lane's log lacks stamps.
+func (l *Ledger) SaveBase() []byte { return l.saveWith(l.balances) }
+
+// SavePlace is Save for an index, which needs no balances either.
+func (l *Ledger) SavePlace() []byte { return l.saveWith(nil) }
+
+func (l *Ledger) saveWith(balances []uint64) []byte {
+	lean := *l
 	if rules.Of(l.Seal).BoundsSegments() {
-		base.Unchained, base.balances = nil, nil
+		lean.Unchained, lean.balances = nil, balances
 	}
-	return base.Save()
+	return lean.Save()
 }
 
 // SaveLater returns a function that gives what Save does now. Any goroutine may call that, and so do most of the work.

@@ -16,8 +16,11 @@ var (
 	dotted      = regexp.MustCompile(`[\pL_][\pL\pN_]*(?:[ \t]*\.[ \t]*[\pL_][\pL\pN_]*)*`)
 	plainImport = regexp.MustCompile(`(?s)(?:\bfrom\b(.*?))?\bimport\b(.*)`)
 	quoted      = regexp.MustCompile(`"[^"]*"|'[^']*'`)
-	magic       = regexp.MustCompile(`^\s*[%!]\s*\w+`)
-	lineEnds    = strings.NewReplacer("\r\n", "\n", "\r", "\n;")
+	// field matches what an f-string computes, and relative a call of import_module with a name and its package.
+	field    = regexp.MustCompile(`\{[^{}]*\}`)
+	relative = regexp.MustCompile(`import_module\(\s*["'](\.[^"'{]*)["']\s*,\s*(?:package\s*=\s*)?["']([^"'{]*)["'][\s,]*\)`)
+	magic    = regexp.MustCompile(`^\s*[%!]\s*\w+`)
+	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n;")
 	// asides matches what stands among an import's modules and names none.
 	asides = regexp.MustCompile(`#.*|\bas\s+[\pL\pN_]+`)
 )
@@ -32,17 +35,37 @@ func modulesOf(statements string) (modules [][]string) {
 				modules = append(modules, word.FindAllString(halves[1]+" "+name, -1))
 			}
 		case strings.Contains(statement, "import_module("):
-			texts := quoted.FindAllString(statement, 2)
-			if len(texts) == 2 && texts[0][1] == '.' { // The second is its package.
-				slices.Reverse(texts)
-			}
-			modules = append(modules, word.FindAllString(strings.Split(strings.Join(texts, ""), "{")[0], -1))
+			modules = append(modules, computedModules(statement)...)
 		case magic.MatchString(statement): // Other words are a program's arguments.
 			words := slices.DeleteFunc(strings.Fields(magic.ReplaceAllString(statement, "")), func(each string) bool { return each[0] == '-' })
 			for i, each := range words {
 				if i == 0 || strings.HasSuffix(each, ".py") || strings.HasSuffix(words[i-1], ",") {
 					modules = append(modules, word.FindAllString(each, -1))
 				}
+			}
+		}
+	}
+	return modules
+}
+
+// maxTexts bounds the texts of one call that are tried in pairs.
+const maxTexts = 32
+
+// computedModules returns what a call of import_module may load. Each of its texts may be the name, or a package of another.
+func computedModules(call string) (modules [][]string) {
+	if both := relative.FindStringSubmatch(call); both != nil {
+		return [][]string{word.FindAllString(both[2]+both[1], -1)}
+	}
+	texts := quoted.FindAllString(call, -1)
+	for _, computed := range field.FindAllString(strings.Join(texts, " "), -1) {
+		texts = append(texts, quoted.FindAllString(computed, -1)...)
+	}
+	for i, text := range texts {
+		parts := word.FindAllString(field.ReplaceAllString(text, "."), -1)
+		modules = append(modules, parts)
+		for j, other := range texts[:min(len(texts), maxTexts)] {
+			if i != j {
+				modules = append(modules, slices.Concat(word.FindAllString(field.ReplaceAllString(other, "."), -1), parts))
 			}
 		}
 	}

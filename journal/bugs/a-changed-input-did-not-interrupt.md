@@ -8,4 +8,4 @@
 
 **Test.** `test_a_change_of_an_input_interrupts_the_job_though_it_is_undone`, `test_a_database_is_watched_until_the_script_changes_it`.
 
-**Cost.** A round trip for each open of an input. A change of under half a second that only compiled code reads is unseen. A script that writes its input only through `backup` or `blobopen`, or under its own authorizer, is interrupted once.
+**Cost.** A round trip for each open of an input. A change of under half a second that only compiled code reads is unseen. The fix at first [interrupted some of a script's own writes](a-scripts-own-backup-interrupted-it.md).

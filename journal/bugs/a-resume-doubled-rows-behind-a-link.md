@@ -4,7 +4,7 @@
 
 **Cause.** The targets of links are not copied.
 
-**Fix.** The cache notes the size of each outer file to which Python first adds. If a later start finds more than that, or than its skipped steps left, it stops before it writes, and gives the size to cut back to. For a file that is named by an outer path it only warns. [Why](../calls-with-other-effects.md).
+**Fix.** The cache notes the size of each outer file to which Python first adds. If a later start finds more than that, and no step adds to the file, it stops before it writes, and gives the size to cut back to. For a file that is named by an outer path it only warns. [Why](../calls-with-other-effects.md).
 
 **Test.** `test_a_resume_adds_no_row_twice_to_a_file_behind_a_link`.
 

@@ -4,8 +4,8 @@
 
 **Cause.** Only the script's two folders were watched, so such a call seemed to have changed nothing.
 
-**Fix.** A step's entry names each file that it left elsewhere, with its size and time. The call is skipped, or taken from a helper, only while those are still there, and never in a sandbox, whose scratch files end with it. [Why](../calls-with-other-effects.md).
+**Fix.** The entry of a step that changes a sandbox's scratch files says so. Such a call is never skipped in a sandbox, or taken from a helper. A first, wider fix [caused worse bugs](a-resume-ran-saved-steps-on-later-files.md). [Why](../calls-with-other-effects.md).
 
-**Test.** `test_a_step_is_skipped_only_while_its_files_in_other_folders_are_there`, `test_a_helpers_call_that_leaves_scratch_files_runs_again`.
+**Test.** `test_a_helpers_call_that_leaves_scratch_files_runs_again`, `test_a_step_that_makes_a_sandboxs_scratch_files_again_has_its_saved_result`.
 
-**Cost.** Such calls gain nothing from helpers. In a sandbox, up to 1,000 scratch files are looked at around each step. Elsewhere, what compiled code or a pool's process writes to other folders is still unseen.
+**Cost.** Such calls gain nothing from helpers. In a sandbox, up to 1,000 scratch files are looked at around each step. Elsewhere the bug is open: `test_a_resume_has_a_steps_file_that_is_gone_from_another_folder`.

@@ -281,21 +281,47 @@ def test_a_step_that_tells_a_name_which_does_not_repeat_is_skipped(scripts, tag)
     assert len(scripts.to_the_end(NAMED.replace("TAG", tag))) == 2
 
 
-@pytest.mark.parametrize("writes", ["(scratch / 'part').write_text('7')", "os.system(f'echo 7 > {scratch}/part')"])
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_a_step_is_skipped_only_while_its_files_in_other_folders_are_there(scripts, tmp_path, writes, is_lost):
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_saved_step_does_not_run_again_on_files_in_other_folders(scripts, tmp_path, is_linked):
     (scratch := tmp_path / "scratch").mkdir()
+    (scratch / "all").write_text("")
+    (scripts.folder / "out").symlink_to(scratch)
     first = scripts.run(f"""
-        scratch = pathlib.Path({str(scratch)!r})
+        import tempfile
+        scratch = pathlib.Path({"out" if is_linked else str(scratch)!r})
         @reprise.step
-        def make(): return {writes}, os.urandom(4)
-        print(reprise.step(lambda: make())(), (scratch / "part").read_text().strip())
+        def add(n):
+            (scratch / "all").write_text((scratch / "all").read_text() + n), (scratch / "report").write_text(n)
+            return tempfile.mkdtemp(dir=scratch)
+        for n in "12": os.rmdir(work) if os.path.exists(work := add(n)) else None, reprise.emit("work", work)
         client.devices(), crash()
     """)
-    if is_lost:
-        (scratch / "part").unlink()
-    last = scripts.resume(first.job)
-    assert (last.state, last.lines, "runs again" in last.stderr) == ("succeeded", first.lines, is_lost)
+    (scratch / "report").write_text("edited")
+    assert scripts.resume(first.job).state == "succeeded"
+    assert [(scratch / each).read_text() for each in ("all", "report")] == ["12", "edited"]
+
+
+def test_a_step_that_makes_a_sandboxs_scratch_files_again_has_its_saved_result(scripts, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    first, last = scripts.to_the_end(f"""
+        import tempfile
+        from reprise._script import host, sandbox
+        host.SETTING["isolated"], sandbox.SCRATCH, seen = True, [{str(scratch)!r}], []
+        @reprise.step
+        def solve(): return seen.append(os.urandom(4)), tempfile.mkdtemp(dir={str(scratch)!r})
+        print(solve(), seen)
+        host.SETTING["isolated"] = False
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines != [] and len(list(scratch.iterdir())) == 2
+
+
+@pytest.mark.known_bug("the file is missing")
+def test_a_resume_has_a_steps_file_that_is_gone_from_another_folder(scripts):
+    first = scripts.run("reprise.step(lambda: (notes / 'part').write_text('7'))(), client.devices(), crash()")
+    (scripts.notes / "part").unlink()
+    scripts.resume(first.job)
+    assert (scripts.notes / "part").exists(), "the file is missing"
 
 
 def test_a_helpers_call_is_not_used_if_it_found_out_something_else_about_a_file(scripts):
@@ -364,6 +390,20 @@ def test_a_steps_entry_has_nothing_of_a_file_that_another_program_changed(script
     assert "private" in log and not any(each in log for each in ("keys.txt", "diary.txt", "kept"))
 
 
+@pytest.mark.parametrize("repeats", [False, True])
+def test_without_the_cache_a_saved_result_stands_if_a_program_writes_the_same(scripts, elsewhere, repeats):
+    first = scripts.run(f"""
+        @reprise.step
+        def solve():
+            os.spawnlp(os.P_WAIT, "sh", "sh", "-c", "echo {1 if repeats else "$$"} > out")
+            return os.urandom(8)
+        print(solve()), client.devices(), crash()
+    """)
+    scripts._environment = scripts._environment | {"XDG_CACHE_HOME": str(elsewhere.parent / "another cache")}
+    last = scripts.resume(first.job, folder=elsewhere)
+    assert "runs again" in last.stderr and (last.state, last.lines == first.lines) == ("succeeded", repeats)
+
+
 @pytest.mark.parametrize("in_step", [False, True])
 def test_a_resume_adds_no_row_twice_to_a_file_behind_a_link(scripts, tmp_path, in_step):
     (scratch := tmp_path / "scratch").mkdir()
@@ -379,6 +419,29 @@ def test_a_resume_adds_no_row_twice_to_a_file_behind_a_link(scripts, tmp_path, i
         assert (last.state, (scratch / "rows").read_text()) == ("interrupted", "1") and "behind a link" in last.stderr
         (scratch / "rows").write_text("")
         last = scripts.resume(first.job)
+    assert (last.state, (scratch / "rows").read_text()) == ("succeeded", "12")
+
+
+@pytest.mark.parametrize(
+    "adds",
+    [
+        "rows = open('out/rows', 'a'); add = reprise.step(lambda n: print(n, end='', file=rows, flush=True))",
+        "def add(n): (it := multiprocessing.get_context('fork').Process(target=row, args=[n])).start(), it.join()",
+        "def add(n): n in open('out/rows').read() or write(n)",
+    ],
+)
+def test_a_resume_that_would_add_no_row_twice_goes_on(scripts, tmp_path, adds):
+    (scratch := tmp_path / "scratch").mkdir()
+    (scratch / "rows").touch()
+    (scripts.folder / "out").symlink_to(scratch)
+    *_, last = scripts.to_the_end(f"""
+        import multiprocessing
+        def write(n):
+            with open("out/rows", "a") as file: file.write(n)
+        row = reprise.step(write)
+        {adds}
+        add("1"), client.devices(), crash(), add("2")
+    """)
     assert (last.state, (scratch / "rows").read_text()) == ("succeeded", "12")
 
 

@@ -149,3 +149,18 @@ def test_a_database_is_watched_until_the_script_changes_it(scripts, statement, s
         database.executescript("create table t(v); insert into t values (1)")
     source = f"import sqlite3; sqlite3.connect('gain.db').executescript({statement!r}); {edit('gain.db', '2')}"
     assert scripts.run(source, "--input=gain.db").state == state
+
+
+@pytest.mark.parametrize(
+    "writes",
+    [
+        "sqlite3.connect(':memory:').backup(disk)",
+        "disk.set_authorizer(None), disk.executescript('delete from t')",
+        "with disk.blobopen('t', 'v', 1) as blob: blob.write(b'b')",
+    ],
+)
+def test_a_script_may_change_its_database_in_any_way(scripts, writes):
+    with closing(sqlite3.connect(scripts.folder / "gain.db")) as database:
+        database.executescript("create table t(v); insert into t values (x'00')")
+    run = scripts.run(f"import sqlite3; disk = sqlite3.connect('gain.db')\n{writes}", "--input=gain.db")
+    assert run.state == "succeeded", run.stderr

@@ -1,12 +1,14 @@
 """Keeps a resume from adding to a file outside its copy what an earlier start has added already.
 
 The user's cache has a note for each such file: its size when the job first added to it, and the last start that did.
+A mark beside it says that steps add to the file. A resume skips those, so the size then shows nothing.
 """
 
 import json
 import os
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,16 +18,42 @@ from .folders import version_of
 from .inputs import EVENTS, changed_by
 from .versions import looking, unwatched
 
-accounted: dict[str, int] = {}
-"""Has the sizes at which skipped steps left such files."""
+# Only the latest files are looked at around each step.
+_MAX_WATCHED = 1000
+
 _seen: set[str] = set()
+_unmarked: dict[str, None] = {}
+_read: set[str] = set()
+"""Has the last names of the files that the script has read. It may add only what such a file lacks."""
+
+
+def _note_of(path: str) -> Path:
+    return Path(STORE, "added-" + host.digest(ascii(path)).hex()[:32])
+
+
+@contextmanager
+def watched() -> Iterator[None]:
+    """Marks the files that a step adds to."""
+    if _unmarked:
+        names.flush()
+    with unwatched():
+        found = {path: version_of(path) for path in [*_unmarked][-_MAX_WATCHED:]}
+    try:
+        yield
+    finally:
+        names.flush()
+        with suppress(OSError), unwatched():
+            for path in [*_unmarked][-_MAX_WATCHED:]:
+                if found.get(path) != version_of(path):
+                    _note_of(path).with_suffix(".steps").touch()
+                    _unmarked.pop(path, None)
 
 
 def _check(given: str, *, adds: bool) -> None:
     path, homes = os.path.realpath(given), [*map(os.path.realpath, contents.homes)]
     if path in _seen or names.root_of(path) or not reads.is_data(path):
         return
-    note, it = Path(STORE, "added-" + host.digest(ascii(path)).hex()[:32]), version_of(path)
+    note, it = _note_of(path), version_of(path)
     first = size = it.size if it else 0
     start = host.START
     if note.exists():
@@ -33,10 +61,13 @@ def _check(given: str, *, adds: bool) -> None:
     elif not adds:
         return
     _seen.add(path)
-    if adds and start != host.START and size not in (0, first, accounted.get(path)):
+    _unmarked[path] = None
+    if adds and start != host.START and size not in (0, first) and not note.with_suffix(".steps").exists():
         what = f"an earlier start has added to {path}, which lies outside the script's folders"
-        if any(names.is_within(os.path.abspath(given), home) for home in (*contents.homes, *homes)):  # noqa: PTH100
-            names.stop(f"{what}, behind a link; cut it back to {first} bytes, or resume with --in-place to add again")
+        is_linked = any(names.is_within(os.path.abspath(given), home) for home in (*contents.homes, *homes))  # noqa: PTH100
+        if is_linked and Path(given).name not in _read:
+            advice = f"if all after its first {first} bytes is this job's, remove that, or else resume with --in-place"
+            names.stop(f"{what}, behind a link; {advice} to add again")
         host.tell("note", name=f"This start may repeat lines, as {what}.".encode(errors="replace").decode())
     note.write_text(json.dumps([first, host.START]))
 
@@ -44,6 +75,8 @@ def _check(given: str, *, adds: bool) -> None:
 def _audit(event: str, args: tuple[Any, ...]) -> None:
     if event in EVENTS and not looking.is_on:
         with suppress(OSError, ValueError), unwatched():  # The call itself says what is wrong with it.
+            if event == "open" and isinstance(args[0], str | bytes | os.PathLike) and not args[2] & os.O_WRONLY:
+                _read.add(os.fsdecode(args[0]).rpartition("/")[2])
             for given in changed_by(event, args):
                 _check(given, adds=event == "open" and bool(args[2] & os.O_APPEND))
 

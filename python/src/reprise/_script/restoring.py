@@ -10,7 +10,7 @@ from typing import IO, NamedTuple
 
 from .._wire import Json
 from . import host, names
-from .effects import STORE, UNKNOWN, changes_in, doubtful, is_own, path_of
+from .effects import STORE, UNKNOWN, changes_in, doubtful, is_own, path_of, tag_of
 from .folders import FOLDER, GONE, HASH_LENGTH, OTHER, folders, version_of
 from .strands import MAIN
 
@@ -159,9 +159,14 @@ def plan_skip(answer: Json) -> Plan | str:
 def plan_repeat(answer: Json, changes: list[Json]) -> Plan | None:
     """For a step that has run again, returns what makes its files those of the recorded result, unless nothing does."""
     recorded, again = ({path_of(each): each for each in some} for some in (_numbered(answer), changes))
-    # Without the cache, nothing shows that such files are again the ones that go with the saved result.
-    is_unknown = any("private" in each for each in recorded.values())
-    plan, agree = Plan(), not is_unknown or all(is_own(each) or not _has_content(each) for each in changes)
+    plan, agree = Plan(), True
+    for private in (each for each in recorded.values() if "private" in each):  # The cache is gone.
+        tags = set(private.get("tags", ()))
+        paths = {tag[:4] for tag in tags}
+        for change in (each for each in changes if not is_own(each)):
+            if (tag := tag_of(change, private["private"]))[:4] in paths:
+                agree = agree and (_adds(change) or (tag in tags and change["state"] != UNKNOWN))
+                again.pop(path_of(change), None)
     with folders.looked_at():
         for path in sorted({*recorded, *again}):
             old, new = recorded.get(path), again.get(path)

@@ -36,6 +36,7 @@ New fields and messages between nodes are hints that an old node skips, so they 
 - Six of the moved predicates were each put back to 6, and the corpus failed each time, in 10 to 116 tests. The other four decide only what a leader writes or sends.
 - Once, 2,286 more tapes were recorded with the release and played here, with no difference: 2,000 random lanes of the grid, and the lanes of the cells' own tests. That also covers the faster snapshots, which claim the same prices.
 - A loaded cluster of each release rolls forward, back and forward, and is finalized. 300 simulated seeds went from 6 to 7 amid faults, some with standbys, arrays and schedules.
+- Of 20 runs of the rolling test on four cores, one failed: a full CI shared those cores, and the cluster held a job up for 1.2 s. `scripts/test` gives that test the machine.
 
 ## What is left
 

@@ -7,16 +7,17 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 
 | Problem | What to do | Marked test |
 |---|---|---|
-| If all replicas of a lane go down, and the site is lost later, a restore [ends every lane there](limits.md#an-input-on-no-running-replica). A timer that sent to another lane is enough. It also ends where a long stall did while that backlog is being archived. | Bring a stopped lane back promptly. | `TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone` |
-| A burst of thousands of small files [holds back the archive](bugs/many-small-files-filled-a-node-and-stopped-the-archive.md) of their lane. `reprise cluster` says so after 20 s. | Save fewer, larger files. | `TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment` |
+| If all replicas of a lane go down, and the site is lost later, a restore [ends every lane there](limits.md#an-input-on-no-running-replica). A timer that sent to another lane is enough. | Bring a stopped lane back promptly. | `TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone` |
+| For some seconds after a lane's stall has ended, a restore can give up the whole stall, if that was long or a checkpoint fell within it. So can the second restore of a very young cluster. | Nothing is known to help. | |
+| A burst of thousands of small files [holds back the archive](bugs/many-small-files-filled-a-node-and-stopped-the-archive.md) of their lane. `reprise cluster` says so after 20 s, but a journal node that is cut off keeps `RepriseArchiveBehind` from firing. | Save fewer, larger files. | `TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment` |
 | A restore can keep a schedule whose script was lost with its lane, and say nothing. `replay --archive` misses a deleted tail. | Check recent jobs with `reprise source`. | |
 | An `unshare`, a hold or a revocation succeeds before the archive has word of it, so [a recovery or restore can undo it](bugs/a-recovery-undid-an-unshare-or-a-hold.md). | Repeat recent changes afterwards. | `TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived` |
 | During an upgrade from 794c98bf, `cluster remove` gives up the files of a node that died just after its lane grew from one replica. | Finalize before you grow a lane. | `TestDuringAnUpgradeARemovalWaitsForTheFilesOfALaneThatHasGrown` |
 | On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | |
 | The old cluster's horizon deletes the history of one that was restored with `--no-copy`. A bucket whose versioning is suspended keeps deleted history. | Let the restore copy. Check the bucket. | |
 | A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | |
-| A resumed script [can add lines twice](calls-with-other-effects.md) to a file outside its folders, and only warns. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
-| In a resume, compiled code [can change a file](publishing.md) beyond the folder's smallest 256 MiB at once, with no version kept. A first start that is cut off on another machine writes on until its next request. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
+| A resumed script [can add lines twice](calls-with-other-effects.md) to a file outside its folders, and only warns. So it can to a linked file that it reads, or that its steps add to. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
+| In a resume, compiled code [can change a file](publishing.md) beyond the folder's smallest 256 MiB at once, with no version kept. A first start that is cut off on another machine writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
 | Results that a device has returned are lost if it then goes down, or is killed, before they are passed on. Sessions run those circuits again. | Nothing is known to help. | `TestResultsThatWereReturnedGoBeforeAnOutage` |
 | A backend that runs part of a list and then raises gets that part again. A list that a vendor accepts and then fails as a whole fails all its circuits. | Pass `together=1`. | `test_a_circuit_that_ran_before_the_backend_objected_to_the_next_does_not_come_again` |
 
@@ -29,7 +30,8 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A command [runs twice](bugs/a-command-that-never-began-was-unknown.md) if someone overwrites its agent's file in `/dev/shm` with an older one. A booking that survives a restore [can repeat work](restore-keeps-the-calendar.md#what-remains). | Never restore that file. Have owners check their bookings. | |
 | If most journal nodes' clocks are ahead at a start, [they are believed](limits.md#clocks-that-are-ahead-at-a-start), though all other machines' are right. | Check the clocks before a start. | `TestWorkersClocksKeepAStartFromBelievingClocksThatAreAhead` |
 | If a power cut sets the clocks back for over 30 s, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | `TestClocksThatAPowerCutHasSetBackLetNoWindowRunLate` |
-| A resume can see other state than an unbroken run: a library's settings that a skipped step made, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one) or wrote in compiled code elsewhere, files' times in a new folder, or without bubblewrap, a file that another program reads by its full path. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did` |
+| A resume can see other state than an unbroken run: a library's settings that a skipped step made, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one), a step's file in another folder that is gone, files' times in a new folder, or without bubblewrap, a file that another program reads by its full path. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did` |
+| A resume that moves or links a colleague's large file gets an empty one. One that rotates checkouts leaves a `.git` under its old name. | Resume with `--in-place`. | |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read, and nothing says so. | Pass every data file with `--input`. | |
 | Device time is charged although it was lost to a drain that was called off, to a command's wait for news, or to the first second of a stall. | Ask an operator for more quota. | `TestTimeThatADeviceIdlesForADrainWhichIsCalledOffIsReported` |
 | A dependent with over 1 MiB of results cannot be continued. A continued script is late for a booking at a stated time. A corrected one stops if the old one caught an error from a session's block. | Submit it as a new job. | `TestADependentOfLargeResultsIsContinued` |
@@ -57,7 +59,7 @@ The rest only delay or refuse work.
 | In a large cluster, a lane [also waits](saved-before-serving.md#limits) if one replica and half of the few workers that keep notes on the lane fail just as another replica returns. | Start the failed nodes, or run the command that `reprise cluster` names. |
 | A lane of three or five replicas [stops](zones.md#limits) if a zone is lost just as a replica moves within that zone. | Bring back the old or the new replica. |
 | If two of a part's workers are cut off together with their lane's leader, both [go back to a checkpoint](fence.md#limits). That takes a cut of over 3 s, or 1 s in a lightly used lane. Messages were delayed by 5 to 12 s. | Keep workers in separate zones. |
-| While one lane is down, jobs in other lanes stop once they have sent 64 MiB to each other, or if they wait for memory that one of its jobs holds. | Bring the lane back. |
+| While one lane is down, jobs in other lanes stop once they have sent 64 MiB to each other, or if they wait for memory that one of its jobs holds. While they send to each other, the archive grows with the square of the time. | Bring the lane back. |
 | A disk that fills up between one checkpoint and the next may be unable to free space by itself. | [Make room on it](../docs/recovery.md#a-full-disk). |
 | On 400 separate machines, messages [took about 200 ms](separate-machines.md) for the seven seconds that a run had left after a leader's death. The cause is unknown. | Nothing is known to help. |
 
@@ -120,6 +122,7 @@ The rest only delay or refuse work.
 | If a booking's agent falls silent and the queue then stays busy for two minutes, [the rest of the booking is lost](bugs/a-command-that-never-began-was-unknown.md). | Book again. |
 | While a drain awaits a command on one device, windows on the agent's others pass unused. After `cluster resume`, waiting windows are revoked if the first check takes over 14 s. | Drain between windows. |
 | A standby that cannot reach lane 0's leader does not take over. An agent that cannot reach a data lane's leader may get no commands. Of two standbys, the loser has called its devices' `check`. | Mend the link. |
+| After a crash, a vendor that calls the kit's last job expired, in words that it does not know, can block its device. | Remove the kit's note under `~/.local/state/reprise`. |
 | A mitigated run without a layout fails if a device with a coupling map joins while it waits, and gets it. | Name the device. |
 | A Qiskit device that reports neither a status nor a result [stays down](limits-of-connectors.md#a-backend-that-never-answers). | Its provider checks the equipment, and restarts the agent. |
 
@@ -141,6 +144,7 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | A resume stops if a step's result depends on a variable that differs in each run, such as a `uuid4`. | Get that variable from a step too. |
+| On a runner, a step that changes `/tmp` runs again in a resume. If it uses random names, the job can then fail, or restart without end. | Remove a step's temporary files within that step. |
 | A resume stops if threads race each other for commands. | Hand out the work through a `queue.Queue` or a pool. |
 | A resume stops if the script's folder has over 100,000 files, or if this machine's cache has no copy of it. | Resume in a new folder, or with `--in-place`. |
 | The cache keeps only a folder's smallest files, up to 256 MiB. A resume stops if the script uses a larger one that has changed. Without bubblewrap, it stops even if the script does not use that file. | Resume in a new folder, or with `--in-place`. |

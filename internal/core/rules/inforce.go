@@ -2,8 +2,8 @@ package rules
 
 import "github.com/reprise-grid/reprise/internal/core/model"
 
-// oldest is the semantics of the earliest release beside whose nodes this one can run.
-const oldest = 5
+// oldest is the semantics of the earliest release beside whose nodes this one can run. Tests build it with earlier semantics too.
+const oldest = min(5, model.Semantics)
 
 // Previous returns the rules of the last release.
 func Previous() Set { return Set{model.Semantics - 2} }

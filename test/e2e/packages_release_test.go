@@ -12,8 +12,12 @@ func TestNoRunnerOfTheLastReleaseRunsAScriptWithoutItsPackagesInSilence(t *testi
 	if exec.Command("python3", "-c", "import httpx, pip").Run() != nil {
 		t.Skip("python3 lacks httpx or pip")
 	}
+	besideEachRelease(t, askForPackages)
+}
+
+func askForPackages(t *testing.T, r release) {
 	t.Parallel()
-	old, upgraded := lastRelease.users(t)
+	old, upgraded := r.users(t)
 	old.ok("up", "--detach")
 	upgraded.write("main.py", "# /// script\n# dependencies = ['httpx']\n# ///\nimport reprise\nreprise.set_result(1)")
 	upgraded.write("needs.txt", "no-such-package")
@@ -24,7 +28,7 @@ func TestNoRunnerOfTheLastReleaseRunsAScriptWithoutItsPackagesInSilence(t *testi
 	old.ok("down")
 	upgraded.ok("up", "--detach")
 	upgraded.write("edition.py", "import json, os, reprise\nreprise.set_result(json.loads(os.environ['REPRISE_SCRIPT'])['edition'])")
-	upgraded.json("submit", "edition.py", "--wait").is("result", 1)
+	upgraded.json("submit", "edition.py", "--wait").is("result", r.semantics-fifthRelease.semantics)
 	upgraded.change("finalize")
 	upgraded.json("submit", "edition.py", "--wait").is("result", record.Edition)
 	upgraded.json("submit", "main.py", "--wait").is("result", 1)

@@ -35,7 +35,7 @@ var releases = []release{
 	newRelease("00ee13eb", 6),
 }
 
-var fifthRelease, lastRelease = releases[4], releases[len(releases)-1]
+var fifthRelease = releases[4]
 
 // rolls reports whether the release's nodes can run beside this one's.
 func (r release) rolls() bool { return r.semantics >= int(rules.Oldest().Version()) }

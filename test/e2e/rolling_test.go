@@ -21,10 +21,7 @@ func besideEachRelease(t *testing.T, test func(*testing.T, release)) {
 	t.Parallel()
 	for _, r := range releases {
 		if r.rolls() {
-			t.Run(r.commit, func(t *testing.T) {
-				t.Parallel()
-				test(t, r)
-			})
+			t.Run(r.commit, func(t *testing.T) { test(t, r) })
 		}
 	}
 }
@@ -100,6 +97,7 @@ func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
 	besideEachRelease(t, rollForwardAndBack)
 }
 
+// rollForwardAndBack limits the wait of every route, so two of it never share the disk.
 func rollForwardAndBack(t *testing.T, r release) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("a script needs Python")
@@ -197,6 +195,7 @@ func TestNodesThatAreDownOrGoBackCannotHarmTheSwitch(t *testing.T) {
 }
 
 func switchWithoutSome(t *testing.T, r release) {
+	t.Parallel()
 	old, u := r.users(t)
 	old.ok("up", "--detach", "--journals", "4", "--replicas", "3", "--lanes", "1", "--workers", "4")
 	old.change("drain", "journal-4")

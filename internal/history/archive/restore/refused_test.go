@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -50,7 +51,7 @@ func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 	old.Stop(old.Nodes()...)
 	(&stall{Cluster: old, t: t}).unarchive(model.ControlLane, before.Number+1)
 
-	for c, refuses := range map[*nodetest.Cluster]bool{old: true, earlier: false, newCluster(t, local.Shape{}): false} {
+	restoreAs := func(c *nodetest.Cluster, refuses, hasNotices bool) {
 		o := restore.Options{
 			From: old.ArchiveLocation(), Archive: filepath.Join(t.TempDir(), "new"), Topology: c.Topology(), Node: model.NodeOf(model.Journal, 1), Dir: t.TempDir(),
 			Cluster: c.ID,
@@ -67,8 +68,17 @@ func TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		topology, err := server.LoadTopology(dir)
-		if dir.Close(); err != nil || slices.Contains(topology.GetRemoved(), uint32(removed)) != refuses || slices.Contains(topology.GetRemoved(), uint32(noticed)) != refuses {
-			t.Errorf("with the old authority: %t; removed: %v, %v", refuses, topology.GetRemoved(), err)
+		if dir.Close(); err != nil || slices.Contains(topology.GetRemoved(), uint32(removed)) != refuses || slices.Contains(topology.GetRemoved(), uint32(noticed)) != (refuses && hasNotices) {
+			t.Errorf("with the old authority: %t; with notices: %t; removed: %v, %v", refuses, hasNotices, topology.GetRemoved(), err)
 		}
 	}
+	for c, refuses := range map[*nodetest.Cluster]bool{old: true, earlier: false, newCluster(t, local.Shape{}): false} {
+		restoreAs(c, refuses, true)
+	}
+	// The notices have both removals, and would hide a restore that overlooks the archived one.
+	boards, _ := filepath.Glob(filepath.Join(old.ArchiveLocation(), "notices-*"))
+	for _, board := range boards {
+		noError(t, os.RemoveAll(board))
+	}
+	restoreAs(old, true, false)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -223,8 +224,9 @@ func (s *stall) wantEveryMessage() {
 	_, err := s.Client.Finish(s.t.Context(), s.counting.Id)
 	noError(s.t, err)
 	last := s.Wait(s.counting)
-	if last.Result.GetJson() != fmt.Sprint(s.sent) {
-		s.t.Errorf("of %d acknowledged messages, the job has had %s", s.sent, last.Result.GetJson())
+	had, err := strconv.Atoi(last.Result.GetJson())
+	if noError(s.t, err); had != s.sent {
+		s.t.Errorf("of %d acknowledged messages, the job has lost %d", s.sent, s.sent-had)
 	}
 	awaitHashed(s.t, s.Cluster, last.EndEpoch)
 	wantReplay(s.t, s.History())
@@ -354,7 +356,7 @@ func TestARestoreSaysWhatItGivesUpOfTheArchive(t *testing.T) {
 // The control lane has hashed the job's result, and nothing that is left gives it. So no history with those entries replays.
 func TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone(t *testing.T) {
 	t.Parallel()
-	knownbug.Fails(t, "acknowledged messages, the job has had")
+	knownbug.Fails(t, "acknowledged messages, the job has lost [1-9]")
 	s := loseAnInput(t)
 	s.restore()
 	s.wantEveryMessage()

@@ -273,3 +273,33 @@ A second reader (a model), who wrote none of them, read every change to an exist
 | The upgrades ask for one job's reservations; a runner's status is read once; a port's claim is given up; time gains only at a marked seal | As strict, or stricter | The first three change only how the test gets there. |
 
 The other changes add tests, share a helper or follow a new name.
+
+## Since c27e25ea
+
+A second reader (a model), who wrote none of them, read every change to an existing test, check or fixture. Nobody else has read the restorations.
+
+No fixture of a released semantics has changed. Those of semantics 6 are new, and 00ee13eb's own golden tests pass on them. It has none for the stalled archive, and nothing was recorded again.
+
+| Test or check | Verdict | Why |
+|---|---|---|
+| The tests that keep packages and notebooks from the last release moved to 00ee13eb | Looser. **Restored** | 794c98bf can still run beside this release, so both are tried. So are both in the simulator's test of shortcuts before a switch. |
+| `TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused` adds a removal that is only in a notice | Stricter, but for one path. **Restored** | The notice has the archived removal too. One restore now runs without notices. |
+| The marked test of an input on no running replica took any wrong count | Looser. **Narrowed** | The count now varies, but only a loss is excused, and no repeat. |
+| The stall tests send messages while they wait for a segment | The old was wrong | An idle segment lasts as long as the wait. The added messages are all demanded. The lone replica now always forgets its last commit, which is the harder case. |
+| The rolling upgrade runs for two releases | As strict | The checks that an agent cannot drain or stand by hold only for the older. The two ran at once, though each limits a route's wait to 1 s. They now run in turn. |
+| An upgrade from 00ee13eb excuses an agent's handover | As strict | That is its clean stop, and only that release gets the excuse. |
+| A revoked runner is healthy, and no longer paused | As strict | The act must still name the revocation. It no longer meets `--no-wait`. |
+| A reader who may have been unshared asks each node once | Stricter | A client's 3 s raced the gateway's wait. Now no node may answer. |
+| A run without options no longer joins a shared booking | As a new rule demands | The manual says so. Two rows gained the sharing, so that they still test their own option. |
+| The test vendor's `result()` waits while its job runs | As strict | Qiskit's does. A result that comes early has a test of its own. |
+| The sixth trial of files moves to another machine, and the trials have new idioms | Stricter, but not the same scripts | The seeds draw anew, and two trials resume in place, not three. Those now meet a user who rearranges her files. |
+| Resumes "in a new folder" use one beside the first, not above it | The old was wrong | From above, a resume now goes back to the first. That has its own test. |
+| A database's stale log is written before the crash | The old was wrong | A backdated later file is the user's. The same files are demanded. |
+| The archive's lag is a problem from 20 s, not a warning from 300 | Stricter | |
+| Simulated seeds that leave 3 of 13 start under semantics 6 | As strict | No pinned seed is among them, and they keep their studies and rivals. |
+| A transcript of leaps gains `confirm=` | As strict | Every time is the same. |
+| Python's test processes have three cores, not four, apart from Go's | As strict | No test or limit is dropped. |
+| [The case of a switch beside a stall](experiments/ported-stalled-switch-case.patch) | Stricter | Under semantics 7 it passed without trying. |
+| Two tests that are new since then were cut back with their fixes | **Looser than at first**; the bugs are open | An archived ledger still grows in a stall if its lane sends crossings, and a step's lost file in another folder is not made again. Each has a marked test. |
+
+The other changes add tests, remove marks or follow a new name. `TestScriptsThatWriteFilesResumeAcrossTheFifthRelease` has no twin for 00ee13eb.

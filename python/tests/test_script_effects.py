@@ -465,7 +465,7 @@ def test_a_skipped_step_leaves_a_librarys_setting_as_it_did(scripts):
         import csv
         @reprise.step
         def configure(): csv.field_size_limit(5)
-        configure(), crash()
+        configure(), client.devices(), crash()
         reprise.set_result(csv.field_size_limit())
     """
     assert scripts.to_the_end(source)[-1].report["result"] == 5, "the setting is lost"

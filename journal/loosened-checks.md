@@ -286,7 +286,7 @@ No fixture of a released semantics has changed. Those of semantics 6 are new, an
 | `TestARestoreUnderTheSameAuthorityRefusesWhatWasRefused` adds a removal that is only in a notice | Stricter, but for one path. **Restored** | The notice has the archived removal too. One restore now runs without notices. |
 | The marked test of an input on no running replica took any wrong count | Looser. **Narrowed** | The count now varies, but only a loss is excused, and no repeat. |
 | The stall tests send messages while they wait for a segment | The old was wrong | An idle segment lasts as long as the wait. The added messages are all demanded. The lone replica now always forgets its last commit, which is the harder case. |
-| The rolling upgrade runs for two releases | As strict | The checks that an agent cannot drain or stand by hold only for the older. The two ran at once, though each limits a route's wait to 1 s. They now run in turn. |
+| The rolling upgrade runs for two releases | As strict | The checks that an agent cannot drain or stand by hold only for the older. The two ran at once, though each limits a route's wait to 1 s. They now run in turn. The one trial, on a crowded machine, failed that limit with 1.5 and 2.6 s, and was not traced. |
 | An upgrade from 00ee13eb excuses an agent's handover | As strict | That is its clean stop, and only that release gets the excuse. |
 | A revoked runner is healthy, and no longer paused | As strict | The act must still name the revocation. It no longer meets `--no-wait`. |
 | A reader who may have been unshared asks each node once | Stricter | A client's 3 s raced the gateway's wait. Now no node may answer. |

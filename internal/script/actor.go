@@ -122,7 +122,8 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	last.Log = append(last.Log, [2]any{record.EntryName, entry})
 	a.link.post(effects...)
 	a.playback.weight.Add(entry.Weight())
-	if a.options.Hosted.Progress != nil && entry.Strand != keptStrand && entry.Strand != executedStrand { // A script that only crashes must come to fail.
+	isFurther := entry.Strand != keptStrand && entry.Strand != executedStrand && a.playback.entries[entry.Place] == nil
+	if a.options.Hosted.Progress != nil && isFurther { // A script that only crashes must come to fail.
 		a.options.Hosted.Progress()
 	}
 	if entry.Output() != nil { // The job has an output only once its log names it.

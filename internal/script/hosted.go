@@ -34,7 +34,7 @@ type Hosted struct {
 	Verdict  process.Exceeded
 	// LastTry says that the job fails if this turn crashes without getting further.
 	LastTry bool
-	// Progress is called for each answer that the record gains.
+	// Progress is called for each answer that the record gains, but not for one that replaces another.
 	Progress func()
 }
 

@@ -217,6 +217,7 @@ for method, request in [
         ("import os\nos.posix_fallocate(os.open('x', os.O_CREAT | 1), 0, 200 << 20)", {"memory": 150}, "No space"),
         ("import time\ntime.sleep(600)", {"time": 1}, "time limit of 1s"),
         ("import os\nos.kill(os.getpid(), 9)", {}, "5 times in a row"),
+        ("import os, reprise\nx = os.urandom(8)\nreprise.step(lambda: x)()\nos.kill(os.getpid(), 9)", {}, "5 times in"),
         ("raise ValueError('no')", {}, "ValueError: no"),
         ("raise SystemExit(139)", {}, "exited with status 139"),
         ("import os\nos._exit(137)", {}, "exited with status 137"),

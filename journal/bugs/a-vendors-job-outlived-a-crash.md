@@ -10,7 +10,7 @@
 
 Doing that at the first `check` was rejected: a second process that is started by mistake checks its devices before it is refused, and would cancel the holder's job.
 
-An independent tester (a model) broke the first form both ways. One HTTP 429 passed for "no such job", so two jobs met. And a purged job whose handle needs no request was awaited for ever. The kit now asks for the job's status too, and forgets it only on word that it is unknown.
+An independent tester (a model) broke the first form both ways. One HTTP 429 passed for "no such job", so two jobs met. And a purged job whose handle needs no request was awaited for ever. The kit now asks for the job's status too, and forgets it only on word that it is unknown. A later tester added "expired" and no answer at all to those words. A vendor with yet other words fails its device's commands for that hour, while the device reads `up`.
 
 **Tests.** `test_a_job_that_a_crash_has_left_ends_before_the_next_starts`, `test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone`.
 

@@ -144,6 +144,8 @@ def answered(status):
         (type("CircuitValidationError", (RuntimeError,), {})(), True),
         (answered(413), True),
         (QiskitError("it has 512 gates"), True),
+        (ValueError("qubits 0 and 5 have no connection"), True),
+        (QiskitError("Connection reset by peer"), False),
         (QiskitError("the service answered 504 Gateway Timeout"), False),
         (ValueError("HTTP 502"), False),
         (QiskitError("the request timed out"), False),
@@ -305,6 +307,8 @@ def test_a_job_that_a_crash_has_left_ends_before_the_next_starts(monkeypatch, tm
         (answered(404), 0, True),
         (KeyError("old"), 0, True),
         (QiskitError("Job not found"), 0, True),
+        (QiskitError("job old has expired"), 0, True),
+        (QiskitError("your token has expired"), 0, False),
         (answered(429), 0, False),
         (RuntimeError(), 0, False),
         (RuntimeError(), 2 * 3600, True),
@@ -323,6 +327,13 @@ def test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone(
     os.utime(next(tmp_path.glob("*/*/*")), (time.time() - age_s,) * 2)
     with nullcontext() if is_forgotten else pytest.raises(type(error)):
         assert note.left() is None
+
+
+def test_so_is_one_for_which_the_vendor_returns_nothing(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    (vendor := Vendor()).retrieve_job = lambda _: None
+    (note := agent.JobNote("q", vendor)).write(Job(vendor, "old"))
+    assert note.left() is None
 
 
 @pytest.mark.known_bug("the old job still runs")

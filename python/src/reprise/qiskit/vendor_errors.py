@@ -18,8 +18,12 @@ _PAUSES_S = (0.1, 0.4, 1.5, 2, 2, 2, 2)
 _LOST = re.compile("Timeout|Connect|Transport|Network|Protocol|Unavailable|Server")
 _INVALID = re.compile("Valid|Invalid|Unsupported|Refus|Reject|TooLarge|TooLong|TooMany")
 # Some wrap every failure in one class, and keep only its words.
-_SAYS_LOST = re.compile(r"time[d -]*out|gateway|unavailable|connection|server error|(http|status|code)\W*5\d\d", re.I)
-_SAYS_UNKNOWN = re.compile(r"not\W?found|no\W?such|unknown\W?job|not exist", re.I)
+_SAYS_LOST = re.compile(
+    r"timeout|timed out|gateway|service unavailable|server error|(http|status|code)\W*5\d\d"
+    r"|connection\W*(error|reset|abort|clos|lost|broke|fail)",
+    re.I,
+)
+_SAYS_UNKNOWN = re.compile(r"not\W?found|no\W?such|unknown\W?job|not exist|\bjob\b.*(expired|deleted|purged)", re.I)
 
 
 def patiently(read: Callable[[], T]) -> T:

@@ -57,9 +57,9 @@ class JobNote:
             "the vendor's job %s may still run, so no other starts; delete %s to forget it", job_id, self._path
         )
         try:
-            job = self._retrieve(job_id)
-            with suppress(NotImplementedError):
-                job.status()  # Retrieving may ask the vendor nothing.
+            if (job := self._retrieve(job_id)) is not None:
+                with suppress(NotImplementedError):
+                    job.status()  # Retrieving may ask the vendor nothing.
             return job
         except Exception as error:
             if not is_unknown(error) and age < _DOUBTED_FOR_S:

@@ -43,6 +43,7 @@ check out the commit beside one, and then `git apply` it.
 | [late-followers.patch](late-followers.patch) | Two followers of four get their entries every 3 ms | `f762bb03` | [paying-for-messages](../paying-for-messages.md) |
 | [committed-entries-only.patch](committed-entries-only.patch) | Feeding copies only what is committed | `6a80dbba` | [fence](../fence.md) |
 | [notice-for-every-booking.patch](notice-for-every-booking.patch) | Giving every new movable window 260 ms of notice | `34d71784` | [its bug](../bugs/the-benchmark-misses-a-lost-window.md) |
+| [mounted-colleagues-files.patch](mounted-colleagues-files.patch) | A resume mounts a colleague's large files, and does not copy them. A moved one came out empty. | The commit that added it | [the bug](../bugs/a-repository-stayed-behind-in-a-resume.md) |
 
 Forwarding a first copy's crossings through its own leader ([running-ahead](../running-ahead.md#forwarding-lost)) is commit `af6eb57` itself.
 

@@ -273,7 +273,7 @@ func (b *baseline) prune() {
 		return
 	}
 	b.copy().discard(func(name string, it version) bool {
-		return it.hasSameData(b.Files[name].Look) || (b.Shared[name] || b.Files[name].Size >= leastMountedBytes) && it.Size == 0
+		return it.hasSameData(b.Files[name].Look) || b.Shared[name] && it.Size == 0
 	})
 	(&userFolder{top: b.Root}).tidy(b.Private)
 }

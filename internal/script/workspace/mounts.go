@@ -3,21 +3,14 @@ package workspace
 import (
 	"cmp"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-
-	"golang.org/x/sys/unix"
 )
 
 // A path that all starts share is mounted on a placeholder in the copy, or linked from there. The script may move or remove that.
 
-const (
-	// maxMounts keeps below the number of arguments that bubblewrap takes.
-	maxMounts = 2000
-	// A file of so many bytes is worth a mount, if it cannot be linked.
-	leastMountedBytes = 16 << 20
-)
+// maxMounts keeps below the number of arguments that bubblewrap takes.
+const maxMounts = 2000
 
 // canMount reports whether the copies can have the paths of the user's folders.
 func (w *Workspace) canMount() bool {
@@ -29,18 +22,6 @@ func (w *Workspace) canMount() bool {
 		mounts += len(r.skipped)
 	}
 	return mounts <= maxMounts && w.start.CanMount()
-}
-
-// shareOthers leaves out of a copy the large files that are as the job found them, and that the user can neither change nor link.
-func (r *root) shareOthers() {
-	for _, name := range r.Files.names() {
-		it, path := r.Files[name], filepath.Join(r.Root, name)
-		var found unix.Stat_t
-		if it.Size >= leastMountedBytes && r.Kept[name].Hash == "" && r.now[name].Look == it.Look && len(r.skipped) < maxMounts/4 &&
-			unix.Lstat(path, &found) == nil && int(found.Uid) != os.Getuid() && unix.Faccessat(unix.AT_FDCWD, path, unix.W_OK, unix.AT_EACCESS) != nil {
-			r.skipped[name] = true
-		}
-	}
 }
 
 // followMounts does to each shared path what the script has done to its placeholder.

@@ -19,7 +19,6 @@ func (w *Workspace) setApart(r *root) error {
 		r.prune() // Its script may have moved a file's only copy there.
 		r.Earlier = append(r.Earlier, r.Private)
 	}
-	r.shareOthers()
 	w.isMounted = w.canMount()
 	// A neighbour has the same "..". The cache is for a folder that the user cannot write.
 	suffix := fmt.Sprint("-", rand.Uint32())

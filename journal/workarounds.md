@@ -31,7 +31,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | If most journal nodes' clocks are ahead at a start, [they are believed](limits.md#clocks-that-are-ahead-at-a-start), though all other machines' are right. | Check the clocks before a start. | `TestWorkersClocksKeepAStartFromBelievingClocksThatAreAhead` |
 | If a power cut sets the clocks back for over 30 s, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | `TestClocksThatAPowerCutHasSetBackLetNoWindowRunLate` |
 | A resume can see other state than an unbroken run: a library's settings that a skipped step made, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one), a step's file in another folder that is gone, files' times in a new folder, or without bubblewrap, a file that another program reads by its full path. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did` |
-| A resume that moves or links a colleague's large file gets an empty one. One that rotates checkouts leaves a `.git` under its old name. | Resume with `--in-place`. | |
+| A resume that rotates checkouts leaves a `.git` under its old name. | Resume with `--in-place`. | |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read, and nothing says so. | Pass every data file with `--input`. | |
 | Device time is charged although it was lost to a drain that was called off, to a command's wait for news, or to the first second of a stall. | Ask an operator for more quota. | `TestTimeThatADeviceIdlesForADrainWhichIsCalledOffIsReported` |
 | A dependent with over 1 MiB of results cannot be continued. A continued script is late for a booking at a stated time. A corrected one stops if the old one caught an error from a session's block. | Submit it as a new job. | `TestADependentOfLargeResultsIsContinued` |
@@ -122,7 +122,7 @@ The rest only delay or refuse work.
 | If a booking's agent falls silent and the queue then stays busy for two minutes, [the rest of the booking is lost](bugs/a-command-that-never-began-was-unknown.md). | Book again. |
 | While a drain awaits a command on one device, windows on the agent's others pass unused. After `cluster resume`, waiting windows are revoked if the first check takes over 14 s. | Drain between windows. |
 | A standby that cannot reach lane 0's leader does not take over. An agent that cannot reach a data lane's leader may get no commands. Of two standbys, the loser has called its devices' `check`. | Mend the link. |
-| After a crash, a vendor that calls the kit's last job expired, in words that it does not know, can block its device. | Remove the kit's note under `~/.local/state/reprise`. |
+| After a crash, a vendor that denies the kit's last job in unusual words can block its device. | Remove the kit's note under `~/.local/state/reprise`. |
 | A mitigated run without a layout fails if a device with a coupling map joins while it waits, and gets it. | Name the device. |
 | A Qiskit device that reports neither a status nor a result [stays down](limits-of-connectors.md#a-backend-that-never-answers). | Its provider checks the equipment, and restarts the agent. |
 
@@ -144,7 +144,9 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | A resume stops if a step's result depends on a variable that differs in each run, such as a `uuid4`. | Get that variable from a step too. |
-| On a runner, a step that changes `/tmp` runs again in a resume. If it uses random names, the job can then fail, or restart without end. | Remove a step's temporary files within that step. |
+| On a runner, a step that changes `/tmp` runs again in a resume. If it uses random names, the job can then fail. | Remove a step's temporary files within that step. |
+| A resume copies every large file that it cannot link, such as a colleague's, without a bound. | Resume with `--in-place`. |
+| A submitted script lacks a module whose name it joins from three or more texts. | Import that module by name too. |
 | A resume stops if threads race each other for commands. | Hand out the work through a `queue.Queue` or a pool. |
 | A resume stops if the script's folder has over 100,000 files, or if this machine's cache has no copy of it. | Resume in a new folder, or with `--in-place`. |
 | The cache keeps only a folder's smallest files, up to 256 MiB. A resume stops if the script uses a larger one that has changed. Without bubblewrap, it stops even if the script does not use that file. | Resume in a new folder, or with `--in-place`. |

@@ -51,7 +51,7 @@ func modulesOf(statements string) (modules [][]string) {
 // maxTexts bounds the texts of one call that are tried in pairs.
 const maxTexts = 32
 
-// computedModules returns what a call of import_module may load. Each of its texts may be the name, or a package of another.
+// computedModules returns what a call of import_module may load. Each of its texts may be the name, a package of another, or one of its parts in turn.
 func computedModules(call string) (modules [][]string) {
 	if both := relative.FindStringSubmatch(call); both != nil {
 		return [][]string{word.FindAllString(both[2]+both[1], -1)}
@@ -62,7 +62,8 @@ func computedModules(call string) (modules [][]string) {
 	}
 	for i, text := range texts {
 		parts := word.FindAllString(field.ReplaceAllString(text, "."), -1)
-		modules = append(modules, parts)
+		rest := strings.Join(texts[i:min(len(texts), i+maxTexts)], ".")
+		modules = append(modules, parts, word.FindAllString(field.ReplaceAllString(rest, "."), -1))
 		for j, other := range texts[:min(len(texts), maxTexts)] {
 			if i != j {
 				modules = append(modules, slices.Concat(word.FindAllString(field.ReplaceAllString(other, "."), -1), parts))

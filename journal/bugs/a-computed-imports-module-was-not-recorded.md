@@ -4,7 +4,7 @@
 
 **Cause.** [A fix](a-module-that-nothing-imports-was-recorded.md) caused it. It joined a call's first two texts into one name, and dropped all after a brace.
 
-**Fix.** Each text of such a call is tried as a name, and as the package of each other one.
+**Fix.** Each text of such a call is tried as a name, as the package of each other one, and with all that follow it. A second tester found that last form missing.
 
 **Test.** `TestOnlyModulesThatAnImportNamesArePacked`.
 

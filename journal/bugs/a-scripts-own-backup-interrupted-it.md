@@ -8,4 +8,4 @@
 
 **Test.** `test_a_script_may_change_its_database_in_any_way`.
 
-**Cost.** In a job with inputs, `sqlite3.connect` returns a subclass. A backup from a connection of the script's own class is still unseen.
+**Cost.** In a job with inputs, `sqlite3.connect` returns a subclass, which `type(c) is sqlite3.Connection` shows. A backup from a connection of the script's own class is still unseen.

@@ -316,6 +316,22 @@ def test_a_step_that_makes_a_sandboxs_scratch_files_again_has_its_saved_result(s
     assert first.lines == last.lines != [] and len(list(scratch.iterdir())) == 2
 
 
+def test_so_has_one_that_then_misses_a_temporary_folder(scripts, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    first = scripts.run(f"""
+        import shutil, tempfile
+        from reprise._script import host, sandbox
+        host.SETTING["isolated"], sandbox.SCRATCH = True, [{str(scratch)!r}]
+        @reprise.step
+        def solve(work): return pathlib.Path(work, "out").touch(), pathlib.Path("kept").write_text("42")
+        try: print(solve(work := reprise.step(lambda: tempfile.mkdtemp(dir={str(scratch)!r}))()), open("kept").read())
+        finally: host.SETTING["isolated"] = False
+        shutil.rmtree(work, True), client.devices(), crash()
+    """)
+    last = scripts.resume(first.job)
+    assert last.state == "succeeded" and first.lines == last.lines == ["(None, 2) 42"], last.stderr
+
+
 @pytest.mark.known_bug("the file is missing")
 def test_a_resume_has_a_steps_file_that_is_gone_from_another_folder(scripts):
     first = scripts.run("reprise.step(lambda: (notes / 'part').write_text('7'))(), client.devices(), crash()")

@@ -110,6 +110,13 @@ with reprise.connect().session("analog") as session:
         reprise.sleep(0.1)
 """
 
+# It continues the loop of COUNTING.
+HELD_BEFORE_THE_END = """
+        import os, time
+        while i == 45 and not os.path.exists(sys.argv[2]):
+            time.sleep(0.05)
+"""
+
 
 @pytest.fixture(scope="module")
 def grid(cluster, tmp_path_factory):
@@ -309,14 +316,18 @@ def test_a_runner_without_a_sandbox_takes_only_its_owners_scripts(grid, submit, 
     others.cancel()
 
 
-def test_a_runner_that_is_removed_hands_its_script_to_another(grid, submit):
-    flag = f"--env=pair={sys.executable}"
-    with another_runner(grid, flag) as first:
-        job = submit(COUNTING, 50, env="pair")
+def test_a_runner_that_is_removed_hands_its_script_to_another(grid, submit, tmp_path):
+    flag, go = f"--env=pair={sys.executable}", tmp_path / "go"
+    with another_runner(grid, flag, PYTHONPATH=str(tmp_path)) as first:
+        job = submit(COUNTING + HELD_BEFORE_THE_END, 50, go, env="pair")
         eventually(job.output)
         grid.cli("cluster", "remove", first.name, "--dir", grid.folder)
         eventually(lambda: (status := job.status()).state == "interrupted" and "a runner" in status.waiting_for)
-        with another_runner(grid, flag):
+        go.touch()
+        with another_runner(grid, flag, PYTHONPATH=str(tmp_path)):
+            # Patience is for one event. A crowded machine takes more than a second for each line.
+            for line in range(len(job.output().split()), 50):
+                eventually(lambda line=line: len(job.output().split()) > line)
             job.result(PATIENCE_S)
     assert job.output().split() == [str(i) for i in range(50)]
 

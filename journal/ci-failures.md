@@ -1,3 +1,17 @@
 # Failures of the tests on real clocks
 
 The aim is five passes in a row, uncached, since [each kind of test has had its own cores](ci-time.md#cores-of-their-own). This page lists every full run, and the cause of each failure.
+
+## 6c946184: failed, in 41 minutes
+
+It shared the machine with eight other workloads, at a load average of 200 to 500.
+
+| Test | Cause |
+|---|---|
+| `TestNoCommandRunsTwiceThroughALossFromBeforeLeases`, every time | [A build with earlier semantics served no rules](bugs/a-test-build-served-no-rules.md). |
+| `TestScriptsThatWriteFilesResumeAcrossTheFifthRelease`, every time | A fix kept other programs' files out of a step's entry, so an earlier release skipped the step without its file. Fixed in the product. |
+| `test_a_resume_gets_the_same_versions_on_another_runner_and_by_hand`, every time | A fix mounted the private copy over the cache, if the job's folder held that. Fixed in the product. |
+| `test_a_runner_that_is_removed_hands_its_script_to_another` | RUNNER |
+| Four tests that build earlier releases | Our own doing. Go's cache had grown to 73 GB and filled the disk, so we deleted its large files, some while these builds ran. |
+
+Three of these failed every time, and had been merged since their authors ran only the tests near their changes.

@@ -1,0 +1,21 @@
+# What testers found after the sixth release
+
+Independent testers (models) tried real processes for 15 to 45 minutes each, on a crowded machine. The first three took the work that had followed 00ee13eb, and the others took the fixes. Each find repeated, and had a control that passed.
+
+| Part | Finds | Caused by a fix | The worst |
+|---|---|---|---|
+| The core | 5 | | Released rules had been changed in place. |
+| Clients and connectors | 8 | | [An estimate dropped its feed-forward](bugs/measurements-that-conditions-read-were-changed.md). |
+| The operator's tools | 6, and one of the above | | A restore's copy ended without its checkpoints. |
+| Fixes to access and reruns | 4 | 2 | A corrected script got cancellations that it never made. |
+| Fixes to agents and kits | 6 | 4 | [A list was submitted five times](bugs/one-bad-circuit-failed-its-list.md). |
+| Fixes to scripts | 8 | 8 | Saved steps ran again, and destroyed a user's edits. |
+| Fixes to the backup | 3 | 1 | One slow replica held the archive back. |
+| The fixes of those fixes | 5 | 4 | [A moved file came out empty](bugs/a-repository-stayed-behind-in-a-resume.md). |
+| All | 45 | 19 | |
+
+The last fixes have had no tester.
+
+**What the numbers say.** Fixes that guess caused most of the new bugs: which exception means that a vendor ran nothing, which files a step may make again, which module a computed name means. Each guess that was made sharper failed on its other side. The testers found these soonest by running the last release beside the new code, on scripts and vendors of their own.
+
+**A loss that is traced, and not fixed.** If a checkpoint falls within a lane's stall, a restore just after the stall's end can still give up the stall: 43 s of a sound lane, in four runs of six. The trial's logs begin at a checkpoint inside the stall, the fit wants to go before it, and `errLetGo` then drops every overhang (`restore/overhang.go`). The next thing to try is to begin again from the last epoch that every lane calls chained, and to keep that result only if it is the longer.

@@ -261,6 +261,8 @@ from, and *early trials* are the measurements behind it.
 | [promise-check-12](promise-check-12.md) | The outside check and every audit after the last fixes, and the promises that the rewrite of the manual lost |
 | [promise-check-13](promise-check-13.md) | Heavy lanes, soaks, three sites and the README, and two waits that stay open |
 | [checker-failures](checker-failures.md) | Six failures of the outside checker, and whether it or the product was wrong |
+| [promise-check-14](promise-check-14.md) | The record again, with lists of circuits and scripts' folders |
+| [finds-after-the-sixth-release](finds-after-the-sixth-release.md) | 46 finds, 20 of them caused by fixes that guess |
 | [ci-failures](ci-failures.md) | Every full run of the tests on real clocks, and the cause of each failure |
 | [review](review.md) | What a close reading found that no seed could |
 

@@ -11,7 +11,7 @@ It shared the machine with eight other workloads, at a load average of 200 to 50
 | `TestNoCommandRunsTwiceThroughALossFromBeforeLeases`, every time | [A build with earlier semantics served no rules](bugs/a-test-build-served-no-rules.md). |
 | `TestScriptsThatWriteFilesResumeAcrossTheFifthRelease`, every time | A fix kept other programs' files out of a step's entry, so an earlier release skipped the step without its file. Fixed in the product. |
 | `test_a_resume_gets_the_same_versions_on_another_runner_and_by_hand`, every time | A fix mounted the private copy over the cache, if the job's folder held that. Fixed in the product. |
-| `test_a_runner_that_is_removed_hands_its_script_to_another` | RUNNER |
+| `test_a_runner_that_is_removed_hands_its_script_to_another` | The script made steady progress, at a second or more a line, and [ran out of time](bugs/a-test-used-its-script-as-a-timer.md). Its limit stays. |
 | Four tests that build earlier releases | Our own doing. Go's cache had grown to 73 GB and filled the disk, so we deleted its large files, some while these builds ran. |
 
 Three of these failed every time, and had been merged since their authors ran only the tests near their changes.

@@ -1,6 +1,6 @@
 # What testers found after the sixth release
 
-Independent testers (models) tried real processes for 15 to 45 minutes each, on a crowded machine. The first three took the work that had followed 00ee13eb, and the others took the fixes. Each find repeated, and had a control that passed.
+Independent testers (models) tried real processes for 12 to 45 minutes each, on a crowded machine. The first three took the work that had followed 00ee13eb, and the others took the fixes. Each find repeated, and had a control that passed.
 
 | Part | Finds | Caused by a fix | The worst |
 |---|---|---|---|
@@ -12,7 +12,8 @@ Independent testers (models) tried real processes for 15 to 45 minutes each, on 
 | Fixes to scripts | 8 | 8 | Saved steps ran again, and destroyed a user's edits. |
 | Fixes to the backup | 3 | 1 | One slow replica held the archive back. |
 | The fixes of those fixes | 5 | 4 | [A moved file came out empty](bugs/a-repository-stayed-behind-in-a-resume.md). |
-| All | 45 | 19 | |
+| [The record against every promise](promise-check-14.md) | 1 | 1 | A sound resume exits with 1. |
+| All | 46 | 20 | |
 
 The last fixes have had no tester.
 

@@ -276,7 +276,7 @@ The other changes add tests, share a helper or follow a new name.
 
 ## Since c27e25ea
 
-A second reader (a model), who wrote none of them, read every change to an existing test, check or fixture. Nobody else has read the restorations.
+A second reader (a model), who wrote none of them, read every change to an existing test, check or fixture. Another (a model) has read the restorations.
 
 No fixture of a released semantics has changed. Those of semantics 6 are new, and 00ee13eb's own golden tests pass on them. It has none for the stalled archive, and nothing was recorded again.
 
@@ -300,6 +300,7 @@ No fixture of a released semantics has changed. Those of semantics 6 are new, an
 | A transcript of leaps gains `confirm=` | As strict | Every time is the same. |
 | Python's test processes have three cores, not four, apart from Go's | As strict | No test or limit is dropped. |
 | [The case of a switch beside a stall](experiments/ported-stalled-switch-case.patch) | Stricter | Under semantics 7 it passed without trying. |
+| A removed runner's script holds until the removal is seen, and each line got a minute | Stricter in the first, looser in the second. **Restored** | One minute again bounds all the lines. |
 | Two tests that are new since then were cut back with their fixes | **Looser than at first**; the bugs are open | An archived ledger still grows in a stall if its lane sends crossings, and a step's lost file in another folder is not made again. Each has a marked test. |
 
 The other changes add tests, remove marks or follow a new name. `TestScriptsThatWriteFilesResumeAcrossTheFifthRelease` has no twin for 00ee13eb.

@@ -18,7 +18,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | |
 | A resumed script [can add lines twice](calls-with-other-effects.md) to a file outside its folders, and only warns. So it can to a linked file that it reads, or that its steps add to. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
 | In a resume, compiled code [can change a file](publishing.md) beyond the folder's smallest 256 MiB at once, with no version kept. A first start that is cut off on another machine writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
-| Results that a device has returned are lost if it then goes down, or is killed, before they are passed on. Sessions run those circuits again. | Nothing is known to help. | `TestResultsThatWereReturnedGoBeforeAnOutage` |
+| Results that a device has returned are lost if it then goes down, or is killed, before they are passed on, or if it returns them just after a stop's 3 s. Sessions run those circuits again. | Nothing is known to help. | `TestResultsThatWereReturnedGoBeforeAnOutage` |
 | A backend that runs part of a list and then raises gets that part again. A list that a vendor accepts and then fails as a whole fails all its circuits. | Pass `together=1`. | `test_a_circuit_that_ran_before_the_backend_objected_to_the_next_does_not_come_again` |
 
 ## Wrong answers
@@ -144,9 +144,11 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | A resume stops if a step's result depends on a variable that differs in each run, such as a `uuid4`. | Get that variable from a step too. |
-| On a runner, a step that changes `/tmp` runs again in a resume. If it uses random names, the job can then fail. | Remove a step's temporary files within that step. |
+| On a runner, a step that changes `/tmp` runs again in a resume. If it also writes files with random names in its folder, it can lose its saved result. | Remove a step's temporary files within that step. |
 | A resume copies every large file that it cannot link, such as a colleague's, without a bound. | Resume with `--in-place`. |
-| A submitted script lacks a module whose name it joins from three or more texts. | Import that module by name too. |
+| A resume exits with 1 over a file that only another program appends to, if a later job has run in the folder. Nothing is lost. | Give the job a folder of its own. |
+| A resume stops before code outside steps appends to a log behind a link. | Resume with `--in-place`. |
+| A connection to an input database is of a subclass of `sqlite3.Connection`. With a factory of the script's own, a `backup` into that database interrupts the job once. | Test with `isinstance`. Resume the job. |
 | A resume stops if threads race each other for commands. | Hand out the work through a `queue.Queue` or a pool. |
 | A resume stops if the script's folder has over 100,000 files, or if this machine's cache has no copy of it. | Resume in a new folder, or with `--in-place`. |
 | The cache keeps only a folder's smallest files, up to 256 MiB. A resume stops if the script uses a larger one that has changed. Without bubblewrap, it stops even if the script does not use that file. | Resume in a new folder, or with `--in-place`. |

@@ -325,9 +325,6 @@ def test_a_runner_that_is_removed_hands_its_script_to_another(grid, submit, tmp_
         eventually(lambda: (status := job.status()).state == "interrupted" and "a runner" in status.waiting_for)
         go.touch()
         with another_runner(grid, flag, PYTHONPATH=str(tmp_path)):
-            # Patience is for one event. A crowded machine takes more than a second for each line.
-            for line in range(len(job.output().split()), 50):
-                eventually(lambda line=line: len(job.output().split()) > line)
             job.result(PATIENCE_S)
     assert job.output().split() == [str(i) for i in range(50)]
 

@@ -28,8 +28,10 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A call and its retry differed if a service passed the address on](an-address-passed-on-by-a-service.md)
 - [A call got the reply to another job's message](a-call-got-another-jobs-reply.md)
 - [A called service was not heard, and then an uncalled one was](a-shared-service-is-not-heard.md)
+- [A failed look-up passed for a refusal](a-failed-look-up-passed-for-a-refusal.md)
 - [A job could not be continued once its project was gone](a-continuation-named-a-lost-project.md)
 - [A job that was shared with a project was not kept for its continuation](a-job-shared-with-a-project-was-not-kept-for-its-continuation.md)
+- [A lagging node showed an ended job as running](a-lagging-node-showed-an-ended-job-as-running.md)
 - [A late attempt undid a later change](late-attempt-of-a-change.md)
 - [A late retry to a job that had ended](late-retry-to-an-ended-job.md)
 - [A late watcher missed a job that was shared after its end](a-late-watcher-missed-a-share.md)
@@ -39,6 +41,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A logout left its refresh token valid](logout-left-the-refresh-token.md)
 - [A member escaped her project's quota by logging out](a-logout-escaped-a-quota.md)
 - [A member with many tags could not be unshared](a-member-with-many-tags-stayed-shared.md)
+- [A new stream of replies began in the past](a-new-stream-began-in-the-past.md)
 - [A plain token kept a leaver's projects](a-plain-token-kept-a-leavers-projects.md)
 - [A reading of missed replies could stop short](a-recovery-of-replies-stopped-short.md)
 - [A recovery revived a leaver's schedules](a-recovery-revived-a-leavers-schedules.md)
@@ -60,6 +63,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A stream was not told of a loss on a lane that lagged](a-loss-on-a-lane-that-lags.md)
 - [A test listened before its gap was whole](a-test-listened-before-its-gap-was-whole.md)
 - [A test of damage failed a replay that it did not mean](a-test-of-damage-failed-a-replay.md)
+- [A wait for room held up a cancellation](a-wait-for-room-held-up-a-cancellation.md)
 - [A waiting job's replies were read without its services'](replies-of-a-waiting-job-lacked-its-services.md)
 - [A watcher heard of an ended job as running](a-watcher-heard-an-ended-job-run.md)
 - [An ended job's services went unheard](an-ended-jobs-services-went-unheard.md)
@@ -67,6 +71,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [An operator's act bore no name](an-operators-act-bore-no-name.md)
 - [An upgrade read as a recovery](an-upgrade-read-as-a-recovery.md)
 - [Answers that nobody read](unread-answers.md)
+- [Compressed logins starved a node](compressed-logins-starved-a-node.md)
 - [Early messages that filled a lane](early-messages-that-filled-a-lane.md)
 - [Ends that a watcher missed](ends-that-a-watcher-missed.md)
 - [Five of Go's tests raced a short stall](five-go-tests-raced-a-short-stall.md)
@@ -86,6 +91,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/api/operator`
 
 - [A removal waited for a balance](a-removal-waited-for-a-balance.md)
+- [A revocation waited for the thief](a-revocation-waited-for-the-thief.md)
 
 ## `internal/api/signon`
 
@@ -139,6 +145,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/core/cell`
 
+- [A caller made a service too large to undo](a-caller-made-a-service-too-large-to-undo.md)
 - [A caller's flood ended a service](a-callers-flood-ended-a-service.md)
 - [A checkpoint after a long top level](checkpoint-after-a-long-top-level.md)
 - [A message arrived frozen](frozen-message.md)
@@ -176,6 +183,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A running job escaped its quota when projects changed](running-job-escaped-its-quota.md)
 - [A schedule ran stale times after an outage of workers](a-schedule-ran-stale-times.md)
 - [After a recovery, an id meant another job](an-id-meant-another-job.md)
+- [An array with seed 0 gave seeds that nobody could repeat](an-array-with-seed-zero-gave-odd-seeds.md)
 - [An array's retry waited for a fault that did not list it](a-retry-waited-for-a-fault-that-did-not-list-it.md)
 - [An exchanged window went to the queue](an-exchanged-window-went-to-the-queue.md)
 - [An upgrade revived maintenance that had been removed](upgrade-revived-maintenance.md)
@@ -210,10 +218,12 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/device/agent`
 
 - [A command ran on without news](command-runs-on-without-news.md)
+- [A device that was still at work counted as idle](a-device-at-work-counted-as-idle.md)
 - [An agent ignored a step of time that came behind a gap](a-step-of-time-behind-a-gap.md)
 - [An agent kept each released window until its booked end](released-windows-kept.md)
 - [An agent that slept ran windows that were long over](agent-that-slept.md)
 - [The largest settings and outcome stopped the agent](largest-settings-stop-agent.md)
+- [Whether the last command had failed was lost](a-verdict-on-the-last-command-was-lost.md)
 
 ## `internal/device/analog`
 
@@ -241,6 +251,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/device/runner`
 
 - [A session read an input of bits as a decimal number](python-inputs-as-text.md)
+- [An agent blamed its own waits on commands](an-agent-blamed-its-waits-on-commands.md)
 
 ## `internal/device/simulated`
 
@@ -256,6 +267,10 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [One cell's checkpoint takes every worker down](checkpoint-takes-every-worker-down.md)
 - [The last worker dies of its own digests](unverified-digests.md)
 
+## `internal/exec/gridhost`
+
+- [A planned change of agent killed work](a-planned-change-of-agent-killed-work.md)
+
 ## `internal/exec/worker`
 
 - [A busy part lost its commands](busy-part-loses-commands.md)
@@ -265,6 +280,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [One open file for each spilled part](one-file-for-each-spilled-part.md)
 - [Queued commands starved other jobs, and filled workers](queued-commands-starve-others.md)
 - [Spilled parts' commands came back all at once](queued-commands-came-back-all-at-once.md)
+- [The last worker outgrew its memory](the-last-worker-outgrew-its-memory.md)
 
 ## `internal/history/archive`
 
@@ -272,10 +288,13 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A client that met a starting node could not submit without the archive](a-client-never-learned-the-time.md)
 - [A cluster was never healthy after a partial restore](a-partial-restore-was-never-healthy.md)
 - [A damaged newest segment stopped the archive](a-damaged-newest-segment-stopped-the-archive.md)
+- [A dead lane filled the sound lanes' disks](a-dead-lane-filled-the-sound-lanes-disks.md)
 - [A drill was held to the old cluster's removals](a-drill-was-held-to-old-removals.md)
 - [A lane that was added again mixed two histories](a-lane-added-again-mixed-two-histories.md)
+- [A late archive passed for healthy](a-late-archive-passed-for-healthy.md)
 - [A listing failed as its folder was deleted](a-listing-failed-as-its-folder-went.md)
 - [A lone replica archived no tail](a-lone-replica-archived-no-tail.md)
+- [A longer archive restored less](a-longer-archive-restored-less.md)
 - [A loss that was accepted in error could leave the best log out](loss-accepted-in-error.md)
 - [A lost notice stayed lost](a-lost-notice-stayed-lost.md)
 - [A new archive was at once the only copy](a-new-archive-was-the-only-copy.md)
@@ -289,6 +308,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A recovery stopped the only survivor of a restored cluster](a-recovery-stopped-a-restored-clusters-survivor.md)
 - [A recovery threw away the best log](recovery-dropped-the-best-log.md)
 - [A remount deleted held files](a-remount-deleted-held-files.md)
+- [A restore and a recovery missed the archive's notices](a-restore-and-a-recovery-missed-notices.md)
 - [A restore asked for `--partial`, and then called the archive empty](a-partial-restore-called-the-archive-empty.md)
 - [A restore left no operator](a-restore-left-no-operator.md)
 - [A restore let revoked keys and removed nodes back in](restore-forgot-refusals.md)
@@ -309,6 +329,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [An interrupted drill could not go on](an-interrupted-drill-could-not-go-on.md)
 - [An object on S3 that was cut short was never mended, and a silent store held reads for minutes](s3-cut-short-or-silent.md)
 - [Any 404 passed for a deletion](any-404-passed-for-a-deletion.md)
+- [Every replica uploaded the backlog](every-replica-uploaded-the-backlog.md)
 - [Lanes did not fit together after a recovery](recovered-lanes-did-not-fit.md)
 - [New work waited for the archive](new-work-waited-for-the-archive.md)
 - [Old folders served after a horizon](old-folders-served-after-a-horizon.md)
@@ -318,6 +339,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [SeaweedFS lost its port](seaweedfs-lost-its-port.md)
 - [The check of an archive passed a damaged tail](the-check-of-an-archive-passed-a-damaged-tail.md)
 - [The check of an archive passed one that could not be restored](archive-check-missed-damage.md)
+- [The horizon deleted an abandoned stall](the-horizon-deleted-an-abandoned-stall.md)
 - [The horizon trusted one copy of the catalog](the-horizon-trusted-one-catalog.md)
 - [The store asked too much](the-store-asked-too-much.md)
 - [Two processes could both create one object in a folder](objects-created-twice-in-a-folder.md)
@@ -346,6 +368,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/history/debugger`
 
 - [Diff blamed freed time for a change of calibration](diff-blamed-freed-time.md)
+- [Four answers left things out in silence](four-answers-left-things-out-in-silence.md)
 - [`diff` did not see what a job sent to a service](diff-missed-calls.md)
 - [`why JOB wait` failed for a held job](why-wait-failed-for-a-held-job.md)
 - [`why` blamed an input's last item](why-blamed-an-inputs-last-item.md)
@@ -354,6 +377,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/history/files`
 
 - [A file was missed on its way to the archive](file-missed-between-nodes-and-archive.md)
+- [A full quota hid which of a cancelled script's files were lost](a-full-quota-hid-which-files-were-lost.md)
 - [A partial restore did not name a lost file](a-partial-restore-did-not-name-a-lost-file.md)
 - [A restore did not miss a file that no receipt named](a-restore-did-not-miss-a-file-that-no-receipt-named.md)
 - [A segment was archived without its file](a-segment-was-archived-without-its-file.md)
@@ -392,6 +416,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A test waited for exactly three notices](a-test-waited-for-exactly-three-notices.md)
 - [A whole lineage was taken for swept](a-whole-lineage-was-taken-for-swept.md)
 - [An emptied parent passed for one that was given up](an-emptied-parent-passed-for-given-up.md)
+- [Four holes in a restore's background copy](four-holes-in-the-background-copy.md)
 - [One expired job failed a whole call for a metric](an-expired-job-failed-a-metric.md)
 - [The horizon broke earlier lineages](the-horizon-broke-earlier-lineages.md)
 - [The horizon stopped at an earlier checkpoint](horizon-stopped-at-an-earlier-checkpoint.md)
@@ -414,6 +439,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/history/search`
 
+- [A script's text item became a number](a-scripts-text-item-became-a-number.md)
 - [A search for two devices found no job](two-devices-found-no-job.md)
 - [A search missed a script's `.001`](a-search-missed-a-scripts-number.md)
 - [A search missed lists and objects](a-search-missed-lists-and-objects.md)
@@ -498,6 +524,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/journal/reshape`
 
 - [A busy store was said to lack a pack](a-busy-store-was-said-to-lack-a-pack.md)
+- [A lane was added without its third zone](a-lane-was-added-without-its-third-zone.md)
 - [A late `cluster revoke` made a revoked key valid again](a-late-revoke-revived-a-key.md)
 - [A removal gave up files at a reboot](a-removal-gave-up-files-at-a-reboot.md)
 - [A replica whose disk hung counted as healthy](a-hung-disk-counted-as-healthy.md)
@@ -662,6 +689,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A panic in a replay would end its journal node](a-panic-in-a-replay-ended-its-node.md)
 - [One job's replay left out the rejections after its end](a-replay-left-out-late-rejections.md)
 - [Replay reported a false divergence after a copy was outvoted](false-divergence-after-an-outvoted-copy.md)
+- [Whatif said that a job would have failed anyway](whatif-said-that-a-job-would-have-failed-anyway.md)
 - [`replay --on` waited for ever for a silent machine](silent-replay-machine.md)
 - [`whatif` misjudged jobs whose project had changed](whatif-missed-payers.md)
 
@@ -697,14 +725,19 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/script`
 
+- [A computed import's module was not recorded](a-computed-imports-module-was-not-recorded.md)
+- [A continued script borrowed its outage](a-continued-script-borrowed-its-outage.md)
+- [A corrected script lost its input folders](a-corrected-script-lost-its-input-folders.md)
 - [A helper's work that was out of reach was called lost](a-helpers-unreadable-work-was-called-lost.md)
 - [A job chose what its rerun showed](a-job-chose-what-its-rerun-showed.md)
+- [A module that nothing imports was recorded](a-module-that-nothing-imports-was-recorded.md)
 - [A notebook lacked the notebook that it ran](a-notebook-lacked-the-notebook-that-it-ran.md)
 - [A notebook succeeded without running](a-notebook-succeeded-without-running.md)
 - [A rerun differed by the folder in its error](a-rerun-differed-by-the-folder-in-its-error.md)
 - [A rerun took a process id for a difference](a-rerun-took-a-process-id-for-a-difference.md)
 - [A script was refused for its first line](a-script-was-refused-for-its-first-line.md)
 - [A script's continuation for another device stayed on the old one](a-continuation-stayed-on-the-old-device.md)
+- [A set-back script continued twice](a-set-back-script-continued-twice.md)
 
 ## `internal/script/process`
 
@@ -719,7 +752,19 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/script/workspace`
 
+- [A changed file passed for the first one](a-changed-file-passed-for-the-first.md)
+- [A folder that was renamed and back vanished](a-folder-renamed-and-back-vanished.md)
+- [A missed file admitted its namesakes](a-missed-file-admitted-its-namesakes.md)
+- [A program's output was dropped in silence](a-programs-output-was-dropped.md)
 - [A resume's copy cost a user her files](a-resumes-copy-cost-a-user-her-files.md)
+- [A resume's copy was open to others, and counted twice](a-resumes-copy-was-open-to-others.md)
+- [A script that only queried a database cost it 50 rows](a-query-cost-a-database-its-rows.md)
+- [A script that pruned the cache deleted the user's project](pruning-the-cache-deleted-a-project.md)
+- [A script's files lost their times](a-script-lost-its-files-times.md)
+- [A superseded start wrote on](a-superseded-start-wrote-on.md)
+- [Files were deleted with a resume's copy](files-were-deleted-with-a-resumes-copy.md)
+- [Publishing undid the user's changes](publishing-undid-the-users-changes.md)
+- [Publishing wrote into a backup of hard links](publishing-wrote-into-a-backup.md)
 
 ## `provider`
 
@@ -728,9 +773,13 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A removed agent's successor lost every earlier window, and was stopped by each](successor-loses-windows.md)
 - [A session replaced the shots that it could not read](a-session-replaced-unreadable-shots.md)
 - [A slow check hid a device's error](a-slow-check-hid-a-devices-error.md)
+- [A standby that lacked a device removed it](a-standby-removed-a-device.md)
 - [An outcome lacks the settings that came while it ran](an-outcome-lacks-later-settings.md)
+- [Another job's pace wasted every turn](another-jobs-pace-wasted-every-turn.md)
 - [One silent device kept its whole agent from starting](silent-device-at-start.md)
 - [Results carried an old calibration](results-carried-an-old-calibration.md)
+- [Results that came in time were thrown away](a-lists-results-were-thrown-away.md)
+- [The circuits of a list that failed ran twice](a-failed-list-ran-twice.md)
 
 ## `python/tests`
 
@@ -747,6 +796,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A booking that had moved grew when it took its rest](a-moved-booking-grew.md)
 - [A busy second used up a command's three tries](short-turns-used-up-a-commands-tries.md)
 - [A cancelled script lost its files](a-cancelled-script-lost-its-files.md)
+- [A changed input did not interrupt](a-changed-input-did-not-interrupt.md)
 - [A channel was closed after its modules](a-channel-was-closed-after-its-modules.md)
 - [A command that a session split was overtaken](a-split-command-was-overtaken.md)
 - [A command that grew in a session ended it](text-that-grew-ended-a-session.md)
@@ -772,9 +822,11 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A generator's commands all ran its last values](generator-ran-its-last-values.md)
 - [A helper computed with other values](a-helper-computed-with-other-values.md)
 - [A helper read other files in compiled code](a-helper-read-other-files-in-compiled-code.md)
+- [A helper wrote a table's header again](a-helper-wrote-a-tables-header-again.md)
 - [A helper's `set_result` was dropped](a-helpers-result-was-dropped.md)
 - [A helper's call built on a rejected one](a-helpers-call-built-on-a-rejected-one.md)
 - [A job's inputs had bare circuits](a-jobs-inputs-had-bare-circuits.md)
+- [A job's reader could test guesses at a private file](a-reader-could-guess-a-private-file.md)
 - [A joint booking was found again as its first device](session-joint-ids.md)
 - [A killed `submit` left part of its batch running](a-killed-submit-left-part-of-its-batch.md)
 - [A large outcome ended its session](a-large-outcome-ended-its-session.md)
@@ -786,6 +838,8 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A name that a step printed stopped its resume](a-printed-name-stopped-a-resume.md)
 - [A narrow booking took a wide session](a-narrow-booking-took-a-wide-session.md)
 - [A new provider broke mitigation on any device](a-new-provider-broke-mitigation.md)
+- [A new wheel blocked a resume](a-new-wheel-blocked-a-resume.md)
+- [A noisy while loop never ended](a-noisy-while-loop-never-ended.md)
 - [A notebook that was cancelled under `reprise run` lost its plots](a-cancelled-notebook-lost-its-plots.md)
 - [A pause of an isolated device's process failed a short command for good](paused-simulator-blamed-the-command.md)
 - [A pickle was of no use where its client had been closed](pickle-of-a-closed-client.md)
@@ -793,10 +847,12 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A pickled handle held its token](a-pickle-held-its-token.md)
 - [A plain confirmation cost a script its booking](a-plain-confirmation-cost-a-script-its-booking.md)
 - [A pool that does not fork could not be given a job](python-pickled-handles.md)
+- [A private run joined a shared booking](a-private-run-joined-a-shared-booking.md)
 - [A process pool's callbacks overlapped](a-process-pools-callbacks-overlapped.md)
+- [A program's file cost a step its result](a-programs-file-cost-a-step-its-result.md)
+- [A pub named other pubs' settings and devices](a-pub-named-other-pubs-settings.md)
 - [A queued batch could not be told from a mistyped one](queued-batches-could-not-be-told-from-mistyped-ones.md)
 - [A reader could not continue a project's script](a-reader-could-not-continue-a-script.md)
-- [A refusal hid that an upgrade was unfinished](a-refusal-hid-that-an-upgrade-was-unfinished.md)
 - [A refusal made Python's sender misjudge its messages](a-refusal-made-a-sender-misjudge-its-messages.md)
 - [A refused `send_all` had delivered most of its messages](a-refused-send-had-delivered-most-messages.md)
 - [A refused save interrupted its script](a-refused-save-interrupted-its-script.md)
@@ -805,28 +861,41 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A rejected request was never answered](session-rejected-request.md)
 - [A repeated `submit` called its job cancelled](a-repeated-submit-called-its-job-cancelled.md)
 - [A reply from another part made a Python connection drop replies](python-reply-from-another-part.md)
+- [A repository stayed behind when a resume moved its folder](a-repository-stayed-behind-in-a-resume.md)
 - [A rerun's sandbox had no locks](a-reruns-sandbox-had-no-locks.md)
 - [A restart threw shots away for nothing](a-restart-threw-shots-away-for-nothing.md)
 - [A restarted agent could meet equipment that was still at work](a-restart-met-running-equipment.md)
 - [A resume applied a step again to a file that had moved on](a-resume-applied-a-step-to-a-file-that-had-moved-on.md)
+- [A resume changed the user's large file at once](a-resume-changed-a-large-file-at-once.md)
 - [A resume deleted a file's only copy](a-resume-deleted-a-files-only-copy.md)
 - [A resume destroyed another job's writes](a-resume-destroyed-another-jobs-writes.md)
+- [A resume doubled rows behind a link](a-resume-doubled-rows-behind-a-link.md)
 - [A resume lost or doubled skipped steps' rows](a-resume-lost-or-doubled-skipped-steps-rows.md)
+- [A resume overwrote an input that its job had updated](a-resume-overwrote-the-jobs-own-input.md)
+- [A resume probed the crash's files](a-resume-probed-the-crashs-files.md)
+- [A resume ran saved steps on later files](a-resume-ran-saved-steps-on-later-files.md)
 - [A resume took back results, but not their marks](a-resume-took-back-results-but-not-their-marks.md)
 - [A resume wrote through a link](a-resume-wrote-through-a-link.md)
+- [A resume's copy failed its job for good](a-resumes-copy-failed-its-job.md)
 - [A retrieved result was named after another device](a-retrieved-result-named-another-device.md)
 - [A routed loop jumped past its swaps](a-routed-loop-jumped-past-its-swaps.md)
 - [A run took its booking's readers](a-run-took-its-bookings-readers.md)
+- [A runner restarted a script without end](a-runner-restarted-a-script-without-end.md)
+- [A runner without a sandbox dropped a changed large input](a-runner-dropped-a-changed-large-input.md)
 - [A sampler read missing shots as zeros](sampler-read-missing-shots-as-zeros.md)
 - [A sandbox lost a linked Python](a-sandbox-lost-a-linked-python.md)
 - [A save returned before its job had the output](a-save-returned-before-its-job-had-the-output.md)
+- [A saved step failed on a temporary name](a-saved-step-failed-on-a-temporary-name.md)
 - [A saved value came back as another](a-saved-value-came-back-as-another.md)
 - [A script held memory that its limit missed](a-script-hid-its-memory.md)
 - [A script that had just been interrupted read as running](an-interrupted-script-read-as-running.md)
 - [A script that moved its input was interrupted](a-moved-input-interrupted-its-script.md)
 - [A script that you reran could act with your token](a-rerun-script-acted-with-your-token.md)
 - [A script's continuation hid what it borrowed](a-scripts-continuation-hid-its-loan.md)
+- [A script's own backup interrupted it](a-scripts-own-backup-interrupted-it.md)
 - [A script's record and pipes counted against no limit](a-scripts-record-and-pipes-counted-against-no-limit.md)
+- [A script's values named `session` were dropped](a-scripts-values-named-session-were-dropped.md)
+- [A second backend object ran a wrongly routed circuit](a-second-backend-ran-a-wrongly-routed-circuit.md)
 - [A seed of 0 seeded nothing, and a seed of 010 was 8](a-seed-of-zero-seeded-nothing.md)
 - [A served backend swapped two measurements into one bit](served-backend-swaps-measurements.md)
 - [A session died of the work that it had accepted](session-out-of-memory.md)
@@ -837,18 +906,24 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A session that may move waited for a dead device](a-moving-session-waited-for-a-dead-device.md)
 - [A session's usage counted its script's interruption](a-sessions-usage-counted-its-scripts-interruption.md)
 - [A simulator computed on after its provider had gone](simulator-outlived-its-provider.md)
+- [A skipped step deleted files behind a link](a-skipped-step-deleted-through-a-link.md)
 - [A skipped step hid a stop in a package](a-skipped-step-hid-a-stop-in-a-package.md)
 - [A skipped step left Qiskit's counters behind](a-skipped-step-left-qiskits-counters-behind.md)
 - [A skipped step left captured output empty](a-skipped-step-left-captured-output-empty.md)
+- [A skipped step lost its captured plot](a-skipped-step-lost-its-captured-plot.md)
 - [A skipped step lost its log and its tables](a-skipped-step-lost-its-log-and-tables.md)
+- [A skipped step lost its scratch files](a-skipped-step-lost-its-scratch-files.md)
 - [A skipped step lost the files that its pool wrote](a-skipped-step-lost-its-pools-files.md)
 - [A skipped step returned a path into the old folder](a-skipped-step-returned-a-path-into-the-old-folder.md)
+- [A slip inside a session stopped the corrected script](a-slip-inside-a-session-stopped-the-corrected-script.md)
 - [A slow test passed for a held lock](a-slow-test-passed-for-a-held-lock.md)
 - [A stall left a session's command in tiny pieces](a-stall-left-a-command-in-tiny-pieces.md)
 - [A stall let a booking end late](a-stall-let-a-booking-end-late.md)
 - [A stated start was refused as late after an idle epoch](a-first-release-booking-was-refused-as-late.md)
 - [A status did not equal its name](a-status-did-not-equal-its-name.md)
 - [A step returned a copy of the script's object](a-step-returned-a-copy-of-the-scripts-object.md)
+- [A step's entry held the user's token](a-steps-entry-held-the-users-token.md)
+- [A step's view became a copy](a-steps-view-became-a-copy.md)
 - [A stopped Python provider gave commands no time](a-stopped-python-provider-gave-commands-no-time.md)
 - [A stopped resume left files taken back](a-stopped-resume-left-files-taken-back.md)
 - [A streamed command ended early on a busy machine](a-streamed-command-ended-early-on-a-busy-machine.md)
@@ -858,11 +933,17 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A test of searches failed once in CI](a-search-test-failed-once-in-ci.md)
 - [A test timed a result by its epoch](a-test-timed-a-result-by-its-epoch.md)
 - [A test took one read of a log to be as late as an earlier one](a-test-read-two-logs-as-one.md)
+- [A test used its script as a timer](a-test-used-its-script-as-a-timer.md)
+- [A user's edit made a new folder pass for a used one](a-users-edit-made-a-new-folder-pass-for-used.md)
 - [A vendor was asked too often](a-vendor-was-asked-too-often.md)
 - [A vendor's gate replaced its namesake](a-vendors-gate-replaced-its-namesake.md)
+- [A vendor's job outlived the kit's crash](a-vendors-job-outlived-a-crash.md)
+- [A vendor's results went to the wrong circuits, and lost their order](a-vendors-results-were-taken-on-trust.md)
+- [An agent outlived its provider](an-agent-outlived-its-provider.md)
 - [An analog stream could not be joined, or came back empty](an-analog-stream-could-not-be-joined.md)
 - [An array's retry chose its packages anew](a-retry-chose-its-packages-anew.md)
 - [An early `window_ended` let later commands overtake](an-early-end-let-commands-overtake.md)
+- [An edited script ran under the old record](an-edited-script-ran-under-the-old-record.md)
 - [An empty piece cost a row its shots](an-empty-piece-cost-a-row-its-shots.md)
 - [An executor hid a forked simulator's other run options](an-executor-hid-the-other-run-options.md)
 - [An idle pool stopped a resume](an-idle-pool-stopped-a-resume.md)
@@ -872,6 +953,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [An operator's resume could send a message twice](an-operators-resume-could-send-twice.md)
 - [An outcome with gaps read as sound](an-outcome-with-gaps-read-as-sound.md)
 - [An overlong command was tried again on a busy machine](an-overlong-command-was-tried-again.md)
+- [Another folder's files passed for the job's](another-folder-passed-for-the-jobs.md)
 - [Another program's large file stopped a resume](anothers-large-file-stopped-a-resume.md)
 - [Bad cells and inline dependencies got a library's error](bad-cells-and-dependencies-got-a-librarys-error.md)
 - [Cancelled commands started when their device came back](session-cancelled-commands-started.md)
@@ -885,6 +967,9 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Like circuits were routed differently](like-circuits-were-routed-differently.md)
 - [Long circuits failed on a healthy, idle device](session-window-end-attempts.md)
 - [Looking at a step's changes spoiled its dicts](looking-at-a-steps-changes-spoiled-dicts.md)
+- [Measurements that conditions read were dropped or inverted](measurements-that-conditions-read-were-changed.md)
+- [Mitigation went to a device that had just joined](mitigation-went-to-a-newcomer.md)
+- [One bad circuit failed its whole list](one-bad-circuit-failed-its-list.md)
 - [One bad key spoiled every later send](python-unencodable-send.md)
 - [One circuit on a served Aer took down all its provider's devices](served-simulator-holds-provider.md)
 - [One device's attempts counted on the next](one-devices-attempts-counted-on-the-next.md)
@@ -908,8 +993,11 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [The Estimator's error bars were too wide](error-bars-were-too-wide.md)
 - [The Python client replaced another module's `Lock`](locks-of-a-module-that-wraps-httpcore.md)
 - [The crash trials lost a minute after each killed agent](a-minute-lost-after-each-killed-agent.md)
+- [The debugger changed a step's stored value](the-debugger-changed-a-steps-stored-value.md)
+- [The guard on links stopped sound resumes](the-guard-on-links-stopped-sound-resumes.md)
 - [The handle of a lost job took another job for its own](python-handle-of-a-lost-job.md)
 - [The kit cancelled a researcher's gates](the-kit-cancelled-a-researchers-gates.md)
+- [The kit relied on what Qiskit leaves open](the-kit-relied-on-what-qiskit-leaves-open.md)
 - [The list of commands misnamed an early `window_ended`](commands-misnamed-an-early-end.md)
 - [The order of asyncio's tasks stopped a resume](asyncios-order-stopped-a-resume.md)
 - [The runtime's Estimator kept a circuit's final measurements](the-runtime-estimator-kept-final-measurements.md)
@@ -918,6 +1006,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Two more kinds of outcome ended a session](two-more-outcomes-ended-a-session.md)
 - [Two tests that failed once under load](two-tests-that-failed-under-load.md)
 - [Waiting shots filled a session](short-phases-filled-a-session.md)
+- [Why named a script's previous outcome](why-named-a-scripts-previous-outcome.md)
 - [`Evidence.rerun` gave other values than `Job.rerun`](evidence-rerun-values.md)
 - [`ask` returned the answer to the question before](python-late-answer.md)
 - [`ask` was blamed for an earlier question that had got a spare reply](ask-blamed-after-a-spare-reply.md)
@@ -933,12 +1022,12 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `test/e2e`
 
+- [A build with earlier semantics served no rules](a-test-build-served-no-rules.md)
 - [A job that had not started read `running`](an-unstarted-job-read-running.md)
 - [A job's control characters reached an operator's terminal](control-characters-in-errors.md)
 - [A list of reservations was cut in silence](reservations-cut-in-silence.md)
 - [A node with an empty disk passed for having its files](an-empty-disk-passed-for-having-its-files.md)
 - [A read-only folder left a new member behind, and did not say so](a-read-only-folder-left-a-member-unnamed.md)
-- [A record without prints trusted a moved folder](a-record-without-prints-trusted-a-moved-folder.md)
 - [A repeated `send --reply` printed a later reply](a-repeated-send-printed-a-later-reply.md)
 - [A restore added simulators](a-restore-added-simulators.md)
 - [A restore forgot who had joined, and the first token](a-restore-forgot-who-had-joined.md)
@@ -954,6 +1043,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Disks that were replaced in turn lost a file](disks-replaced-in-turn-lost-a-file.md)
 - [One node's `replicas = 1` forked a lane](an-edited-shape-forked-a-lane.md)
 - [Six tests failed in one busy run](six-tests-failed-in-one-busy-run.md)
+- [The fifth release skipped a program's step](the-fifth-release-skipped-a-programs-step.md)
 - [The path of an S3 URL was ignored](the-path-of-an-s3-url-was-ignored.md)
 - [The status showed a minority's view](the-status-showed-a-minoritys-view.md)
 - [`init` took an address twice](init-took-an-address-twice.md)
@@ -978,10 +1068,12 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A census missed a promise, and committed entries were lost](a-census-missed-a-promise.md)
 - [A client of a restore acted on the original cluster](a-client-of-a-restore-acted-on-the-original.md)
 - [A cut command fails in a long booking](a-cut-command-fails-in-a-long-booking.md)
+- [A fetch lacked a cancelled script's files](a-fetch-lacked-a-cancelled-scripts-files.md)
 - [A file that was set back passed for a copy](a-file-that-was-set-back-passed-for-a-copy.md)
 - [A folder was listed in another order](a-folder-was-listed-in-another-order.md)
 - [A forgotten job's reply came twice](a-forgotten-jobs-reply-came-twice.md)
 - [A fresh copy lost steps' updates](a-fresh-copy-lost-steps-updates.md)
+- [A gate ran otherwise than its class said](a-gate-ran-otherwise-than-its-class-said.md)
 - [A hostile job stalls other routes on busy cores](a-hostile-job-stalls-routes-on-busy-cores.md)
 - [A job from the original disks bore the restore's number](a-job-of-the-original-bore-the-restores-number.md)
 - [A job that was said to be refused ran](refused-job-that-ran.md)
@@ -997,8 +1089,10 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A node that served nothing was ready](a-node-that-served-nothing-was-ready.md)
 - [A path that the script spelled out moved](a-spelled-out-path-moved.md)
 - [A pool's callbacks waited for each other](a-pools-callbacks-waited-for-each-other.md)
+- [A record without prints trusted a moved folder](a-record-without-prints-trusted-a-moved-folder.md)
 - [A recovered node took a mount point for a new archive](a-recovered-node-archived-beneath-the-mount.md)
 - [A recovery that was repeated with a better disk stopped the empty nodes](a-repeated-recovery-stopped-empty-nodes.md)
+- [A refusal hid that an upgrade was unfinished](a-refusal-hid-that-an-upgrade-was-unfinished.md)
 - [A repeated report of wrong sends reached jobs outside the first one's scope](a-repeated-mismatch-reached-other-jobs.md)
 - [A replica that could not write was worse than a dead one](a-stuck-disk-passed-for-a-working-one.md)
 - [A restore of a restored cluster ended earlier than that had begun](a-young-restore-ended-early.md)
@@ -1028,6 +1122,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A task's child generators followed its worker](a-tasks-children-followed-its-worker.md)
 - [A trimmed file was updated twice](a-trimmed-file-was-updated-twice.md)
 - [A wrong copy was asked what had been sent](a-wrong-copy-was-asked-what-was-sent.md)
+- [Access outlasted its end by three routes](access-outlasted-its-end-by-three-routes.md)
 - [An upgrade stopped running scripts](an-upgrade-stopped-running-scripts.md)
 - [CI could pass without Python's tests](ci-could-pass-without-pythons-tests.md)
 - [Five fresh seeds break promises](five-fresh-seeds-break-promises.md)

@@ -15,3 +15,11 @@ It shared the machine with eight other workloads, at a load average of 200 to 50
 | Four tests that build earlier releases | Our own doing. Go's cache had grown to 73 GB and filled the disk, so we deleted its large files, some while these builds ran. |
 
 Three of these failed every time, and had been merged since their authors ran only the tests near their changes.
+
+## 5d2d9d45: failed
+
+Go's cache was empty. The cases of earlier bugs ran beside it, at the lowest priority.
+
+| Test | Cause |
+|---|---|
+| `TestABusyJobOpensOnTheRecordsOfItsFault` | [The page looked only once for a record that may lag](bugs/a-page-missed-a-faults-late-record.md). Fixed in the product. |

@@ -20,3 +20,15 @@ The last fixes have had no tester.
 **What the numbers say.** Fixes that guess caused most of the new bugs: which exception means that a vendor ran nothing, which files a step may make again, which module a computed name means. Each guess that was made sharper failed on its other side. The testers found these soonest by running the last release beside the new code, on scripts and vendors of their own.
 
 **A loss that is traced, and not fixed.** If a checkpoint falls within a lane's stall, a restore just after the stall's end can still give up the stall: 43 s of a sound lane, in four runs of six. The trial's logs begin at a checkpoint inside the stall, the fit wants to go before it, and `errLetGo` then drops every overhang (`restore/overhang.go`). The next thing to try is to begin again from the last epoch that every lane calls chained, and to keep that result only if it is the longer.
+
+## What the fixes cost
+
+`reprise bench workloads/corvane.json --journals 5 --replicas 5 --duration 12` ran three times for each build, in turn, on a quiet AMD EPYC machine of 32 cores. Every run passed all six checks. Runs with faults were not timed.
+
+| | 00ee13eb | 5d2d9d45 |
+|---|---|---|
+| Route p99, ms | 12.0, 11.1, 10.6 | 11.8, 11.1, 13.0 |
+| Cores | 16.7, 15.4, 15.5 | 15.1, 15.2, 15.8 |
+| Memory, GB | 8.5, 8.0, 8.2 | 5.3, 5.4, 5.3 |
+
+The host took 0.65 cores from the slowest run, and at most 0.2 from the others.

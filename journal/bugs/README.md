@@ -113,6 +113,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A comparison ended at a mean](a-comparison-ended-at-a-mean.md)
 - [A deep traceback lost its error, and hid its gap](tracebacks-without-their-end.md)
 - [A fault's page did not show how it reached a job later on](page-missed-late-revocations.md)
+- [A job's page missed a fault's late record](a-page-missed-a-faults-late-record.md)
 - [A job's page showed false commands](a-jobs-page-showed-false-commands.md)
 - [Small untruths on the web page](untrue-words-on-the-page.md)
 - [The calendar counted outages, maintenance and freed time as windows](calendar-counted-outages-as-windows.md)

@@ -1,11 +1,14 @@
 package web_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
 	"path"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -140,10 +143,29 @@ func TestAnUntrustedJobIsCalledSo(t *testing.T) {
 	b.sees(".card", "its results may be wrong", "#9")
 }
 
-func TestABusyJobOpensOnTheRecordsOfItsFault(t *testing.T) {
+func TestABusyJobOpensOnTheRecordsOfItsFault(t *testing.T) { openOnFaults(t, 0) }
+
+func TestSoItDoesIfThoseRecordsLag(t *testing.T) { openOnFaults(t, 2) }
+
+// openOnFaults has so many searches for a fault's first record find none.
+func openOnFaults(t *testing.T, inVain int64) {
 	c := startCluster(t, "alpha")
+	var searches atomic.Int64
+	proxy, _ := startProxy(t, c.Client, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if path.Base(r.URL.Path) == "ListEvents" {
+				body, _ := io.ReadAll(r.Body)
+				if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(`"fault"`)) && searches.Add(1) <= inVain {
+					w.Header().Set("Content-Type", "application/json")
+					_, _ = w.Write([]byte("{}"))
+					return
+				}
+			}
+			next.ServeHTTP(w, r)
+		})
+	})
 	job := submit(t, c.Client, "busy", holder("book('alpha/q0', 600)\n    while True:\n        [emit('n', n) for n in range(50)]\n        sleep(0.1)"))
-	b := browse(t, c, fmt.Sprint("jobs/", job.Id))
+	b := openBrowser(t, fmt.Sprint(proxy.Link(), "&to=jobs/", job.Id))
 	b.sees("button", "Later")
 	control(t, c, "alpha", "fail")
 	b.visit("faults")

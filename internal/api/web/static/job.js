@@ -42,7 +42,7 @@ import { studyFacts, whyNoRecords } from "./study.js";
 import { endOfQueueing, faultMarkers, spanOf, timelineRows } from "./timeline.js";
 
 /** @typedef {import("./lanes.js").Span} Span */
-/** @typedef {{marker: import("./lanes.js").Marker, place?: api.Place}} Meeting Where a fault reached a job. */
+/** @typedef {{marker: import("./lanes.js").Marker, place?: api.Place, seek: () => Promise<api.Event | undefined>}} Meeting Where a fault reached a job. */
 
 const ALL_KINDS = "All kinds";
 const KINDS = [
@@ -63,6 +63,7 @@ const SHOWN_CHARACTERS = 2000;
 const FEW_RECORDS = 200_000;
 // How much is shown on each side of the moment at which a fault reached the job.
 const AROUND_MILLIS = 2000;
+const MOST_SEARCHES = 30;
 
 /** Keeps both ends of a long text, since a traceback ends in its error. */
 function excerpt(text = "") {
@@ -190,6 +191,16 @@ function pastOf({ id, query, signal }, meeting) {
   const [status, problem, chips, isolated] = [h("span", "tools"), h("div", "reading"), h("span", "tools"), h("span")];
   const kind = choice("Kind of record", KINDS, query.get("kind") ?? ALL_KINDS, listRecords);
   const start = worker(problem, signal);
+
+  // Records lag behind the list of faults. An heir never gets one, so the search ends.
+  if (meeting && !meeting.place) {
+    const seek = worker(h("div"), signal);
+    let searches = 0;
+    seek(async () => {
+      if (searches++ > 0 && (meeting.place = (await meeting.seek())?.place)) return listRecords();
+      return searches < MOST_SEARCHES ? 1000 : undefined;
+    });
+  }
 
   function listRecords() {
     const { process = onlyProcess, span: moment } = picked;
@@ -331,18 +342,21 @@ async function findFault(/** @type {import("./dom.js").Visit} */ { id, query, si
   const fault = faults.find(({ id }) => id === asked);
   if (!fault) return;
   const request = { ...recordsOfFault(fault, id), limit: 1 };
-  /** @type {api.ListEventsResponse} */
-  let page = {};
-  do page = await call("ViewService/ListEvents", { ...request, start: page.next }, signal);
-  while (!page.events?.length && page.next);
-  const first = page.events?.[0];
+  const seek = async () => {
+    /** @type {api.ListEventsResponse} */
+    let page = {};
+    do page = await call("ViewService/ListEvents", { ...request, start: page.next }, signal);
+    while (!page.events?.length && page.next);
+    return page.events?.[0];
+  };
+  const first = await seek();
   const time = millis(first?.time ?? fault.at);
   if (!query.has("from")) {
     query.set("from", String(time - AROUND_MILLIS));
     query.set("to", String(time + AROUND_MILLIS));
   }
   const label = link(`faults/${asked}`, `${first ? "met " : ""}fault ${asked}`);
-  return { marker: { time, tone: "warn", label }, place: first?.place };
+  return { marker: { time, tone: "warn", label }, place: first?.place, seek };
 }
 
 /** Says why a job's records wait, if they do. @param {api.Job} job @param {api.LaneStatus[]} lanes */

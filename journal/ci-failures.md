@@ -23,3 +23,12 @@ Go's cache was empty. The cases of earlier bugs ran beside it, at the lowest pri
 | Test | Cause |
 |---|---|
 | `TestABusyJobOpensOnTheRecordsOfItsFault` | [The page looked only once for a record that may lag](bugs/a-page-missed-a-faults-late-record.md). Fixed in the product. |
+
+## fe9885a1: passed twice, and then its real half failed
+
+It passed in 999 s, and in 980 s on another machine. A further run of the tests on real clocks, beside the cases of earlier bugs, did not.
+
+| Test | Cause |
+|---|---|
+| `test_a_resume_gets_the_same_versions_on_another_runner_and_by_hand` | The test looks for a runner among all processes. `psutil` caches those by id, and the ids had wrapped round, so it gave an ended process for the runner. The cache is now cleared first. |
+| `test_an_arrays_members_share_one_installation_and_its_versions` | It timed out, probably since the runner that the other test had failed to stop took its jobs. |

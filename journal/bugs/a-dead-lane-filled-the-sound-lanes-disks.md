@@ -6,10 +6,10 @@
 
 **Cause.** A lane's ledger keeps a digest and a balance, 40 bytes, for each epoch that is not yet chained, and no epoch is chained while a lane is down. A segment ends every five seconds then. Each saved the whole ledger: once in its index on every replica, and twice in the archive.
 
-**Fix.** From semantics 7, the ledger at a segment's end leaves out the digests, and in the index the balances too:
+**Fix.** From semantics 7, the ledger at a segment's end is lean:
 
-- The index reads its ledger only for positions and checkpoints.
-- The archive's ledger becomes the start of a log in two ways. A replica lets a segment go only once its last epoch is chained. A restore begins before a checkpoint that is no later than the last chained epoch. Either way, the chain never asks again about an epoch of that segment or before it.
+- The index reads its ledger only for positions and checkpoints, so it has neither digests nor balances.
+- The archive's has the digests only until they number over 1,024. It becomes the start of a log in two ways. A restore begins before a checkpoint that is no later than the last chained epoch, and so never asks for them. A replica that lets the segment go [works them out from its own log](a-recovery-asked-for-digests-that-were-gone.md).
 
 **Our first fix dropped the archive's balances too, and was wrong.** We had searched for readers of the digests, and taken the balances for their twins. An independent tester (a model) found a second reader: a recovery or restore sums them to tell whether another lane's log lacks stamps. Without them it could give up a stall that fits, or accept logs that do not. They are back.
 
@@ -20,6 +20,6 @@ It waits for `cluster finalize` since a summary gives the sizes of its index's s
 | Save only each segment's own digests, and join them when they are read | Our first plan. A ledger would then rest on every segment of the stall, which the horizon may delete, and all that to rebuild lists that nobody reads. |
 | End segments less often as a stall goes on | A disaster would lose more than ten seconds. |
 
-**Test.** `TestASegmentDoesNotGrowWithTheLengthOfAStall`. Without the fix, the ledger grows from 40 to 380 KB over 17 segments. `TestALogThatBeginsWithinAStallHasWhatARecoveryAndTheChainNeed`.
+**Test.** `TestASegmentDoesNotGrowWithTheLengthOfAStall`. Without the fix, the ledger grows by 20 KB with each segment. `TestALogThatBeginsWithinAStallHasWhatARecoveryAndTheChainNeed`.
 
 **What is left.** If jobs send crossings during the stall, the archive still grows with the square of the time, by 8 bytes for each epoch and segment in place of 80 (`TestNorDoesAnArchivedOneWhoseLaneSendsCrossings`). A restore that always began before the stall would need no balances. The live ledger still grows by 40 bytes an epoch, in memory, and indexes may still use a disk's reserve.

@@ -157,6 +157,7 @@ def researcher(grid, name):
 
 def processes_with(argument):
     found = []
+    psutil.process_iter.cache_clear()  # It would give an ended process for a new one with its id.
     for each in psutil.process_iter():
         with suppress(psutil.Error):
             found += [each] * (argument in each.cmdline())

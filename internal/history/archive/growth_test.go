@@ -11,8 +11,8 @@ import (
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-// A stall lasts for stalledFor epochs, and these two of its segments are compared.
-const stalledFor, earlySegment, lateSegment = 10_000, 1, 18
+// A stall lasts for stalledFor epochs, and these two of its segments are compared. The first few hold its digests, and would be no measure.
+const stalledFor, earlySegment, lateSegment = 10_000, 3, 18
 
 // soundEpoch is an entry of a lane that runs, and sends crossings with those marks.
 func soundEpoch(epoch, chained model.Epoch, marks uint64) []byte {
@@ -89,5 +89,25 @@ func TestALogThatBeginsWithinAStallHasWhatARecoveryAndTheChainNeed(t *testing.T)
 	}
 	if len(whole.Unchained) == 0 || !bytes.Equal(begun.Save(), whole.Save()) {
 		t.Errorf("once epoch %d is chained, a log that began there has %d digests, and a whole one %d", base, len(begun.Unchained), len(whole.Unchained))
+	}
+}
+
+// A recovery may cut off the hashes that came after the stall, and the chain then asks for its digests again.
+func TestALogThatLetsPartOfAStallGoKeepsItsDigests(t *testing.T) {
+	r := besideAStall(t, 7)
+	segment, err := r.Index.Summary(lateSegment)
+	if err != nil {
+		t.Fatal(err)
+	}
+	base, err := r.baseAfter(t.Context(), segment)
+	if err != nil {
+		t.Fatal(err)
+	}
+	books, err := ledger.Load(1, base)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if books.Index != segment.End.Index || books.FirstUnchained() != 1 || books.Verified != books.Seal.Epoch {
+		t.Errorf("after entry %d, it has the digests of epochs %d to %d of %d", books.Index, books.FirstUnchained(), books.Verified, books.Seal.Epoch)
 	}
 }

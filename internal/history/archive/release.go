@@ -86,7 +86,7 @@ func (a *Archiver) compact(ctx context.Context) error {
 	if err := a.spare(ctx, lasting); err != nil {
 		return errors.Join(err, failure)
 	}
-	state, err := a.Archive.State(ctx, lane.Lane, last.Number)
+	state, err := a.baseAfter(ctx, last)
 	if err == nil {
 		a.Compact(last.End.Index, state)
 	}

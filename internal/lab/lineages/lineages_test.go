@@ -144,3 +144,10 @@ func TestTwoRunsThatSealTheSameTimeAreNotJoined(t *testing.T) {
 		}
 	}
 }
+
+// A lane has let a segment go, and a recovery cuts off the hashes of its last epochs.
+func TestTheChainGoesOnAfterARecoveryHasCutOffHashes(t *testing.T) {
+	for _, v := range Run(t.Context(), 2701101803664, nil).Violations {
+		t.Error(v)
+	}
+}

@@ -27,11 +27,22 @@ func CheckTopology(t *journalpb.Topology) error {
 // Save returns the ledger as an encoded journalpb.LaneState.
 func (l *Ledger) Save() []byte { return l.Streams.saveInto(l.stateButStreams()) }
 
-// SaveBase is Save for the end of an archived segment. A log begins there only once every epoch so far is chained, so it leaves out their
-// digests, which grow without end while a lane is down. Their balances stay: by those a recovery tells whether another lane's log lacks stamps.
-func (l *Ledger) SaveBase() []byte { return l.saveWith(l.balances) }
+// mostBaseDigests is far more than the epochs that await their hash in a sound cluster.
+const mostBaseDigests = 1024
 
-// SavePlace is Save for an index, which needs no balances either.
+// SaveBase is Save for the end of an archived segment. The digests of unchained epochs grow without end while a lane is down, so it
+// has them only while they are few. Their balances stay: by those a recovery tells whether another lane's log lacks stamps.
+func (l *Ledger) SaveBase() []byte {
+	if l.HasDigests() && len(l.Unchained) <= mostBaseDigests {
+		return l.Save()
+	}
+	return l.saveWith(l.balances)
+}
+
+// HasDigests reports whether the ledger has the digest of every verified epoch that it does not know to be chained.
+func (l *Ledger) HasDigests() bool { return l.FirstUnchained() <= max(l.Seal.Chained, l.Chained)+1 }
+
+// SavePlace is Save for an index, which needs neither digests nor balances.
 func (l *Ledger) SavePlace() []byte { return l.saveWith(nil) }
 
 func (l *Ledger) saveWith(balances []uint64) []byte {

@@ -8,8 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// largeRequest is the size from which requests take turns to be decoded. A request
-// of many empty messages decodes to fifty times its size, before any limit can see it.
+// largeRequest is the size from which requests take turns to be decoded, which bounds the garbage that growing lists leave.
 const largeRequest = 256 << 10
 
 // codec replaces one of Connect's own, to bound decoding.

@@ -23,6 +23,7 @@ type load int
 const (
 	openRequests load = iota
 	requestBytes
+	decodedBytes
 	answerBytes
 	openLogs
 	openReplays
@@ -40,6 +41,7 @@ var ceilings = [loads]struct {
 }{
 	openRequests:    {"open requests", 16_384, 65_536, 16 << 10},
 	requestBytes:    {"bytes of open requests", 128 << 20, 512 << 20, 2},
+	decodedBytes:    {"bytes of memory for the lists in open requests", 256 << 20, 1 << 30, 1},
 	answerBytes:     {"bytes of answers that have yet to be read", 128 << 20, 1 << 30, 1},
 	openLogs:        {"open log streams", 128, 1024, 0},
 	openReplays:     {"open replays", 16, 256, 0},
@@ -240,7 +242,7 @@ func (d *door) refusedFor(caller access.Caller) time.Duration {
 	return time.Until(d.allowanceOf(caller).refusedUntil)
 }
 
-// guard counts each request, and its body as it is read.
+// guard counts each request, its body as it is read, and what that decodes to.
 func (d *door) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := access.CallerOf(r.Context())
@@ -258,7 +260,9 @@ func (d *door) guard(next http.Handler) http.Handler {
 		defer d.release(caller, openRequests, 1)
 		body := &countedBody{body: revocableBody{r.Body, w, r}, door: d, caller: caller}
 		defer func() { d.release(caller, requestBytes, body.held) }()
-		r.Body = body
+		var release func()
+		r.Body, release = weighed(r, body)
+		defer release()
 		exchange := exchangeOf(r.Context())
 		exchange.admit(caller)
 		next.ServeHTTP(w, r)

@@ -1,39 +1,15 @@
 package gateway
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
-	"github.com/reprise-grid/reprise/internal/script/record"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
-
-// A request is charged a few times its bytes, whatever it decodes to.
-func TestNoInputDecodesToManyTimesItsSize(t *testing.T) {
-	const size = 1 << 20
-	emptyFiles := bytes.Repeat([]byte{0x12, 0}, size/2)
-	manifest := &reprisev1.JobSpec{ArgsJson: `{"script":{"format":3,"main":"a.py","files":[{}` + strings.Repeat(",{}", size/3-20) + "]}}"}
-	for name, decode := range map[string]func(){
-		"a request":  func() { _ = newCodecs().binary.Unmarshal(emptyFiles, new(reprisev1.KeepFilesRequest)) }, // To refuse it would be right.
-		"a manifest": func() { record.ManifestOf(manifest) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Fails(t, "times its size")
-			var before, after runtime.MemStats
-			runtime.ReadMemStats(&before)
-			decode()
-			if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 16*size {
-				t.Errorf("it takes %d times its size", (after.TotalAlloc-before.TotalAlloc)/size)
-			}
-		})
-	}
-}
 
 func TestALateCopyOfAShareUndoesNoUnshare(t *testing.T) {
 	knownbug.Fails(t, "it is shared with \\[bob\\] again")

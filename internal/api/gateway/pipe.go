@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/journal/history"
 )
@@ -42,16 +43,17 @@ func (p pipeHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancel(r.Context())
-	calls, codec := p.newCalls(ctx), p.binary
+	shape := inputs()[reprisev1connect.BatchServiceChangeJobsProcedure]
+	calls, codec, weigh := p.newCalls(ctx), p.binary, shape.Binary
 	if strings.Contains(r.Header.Get("Content-Type"), "json") {
-		codec = p.json
+		codec, weigh = p.json, shape.JSON
 	}
 	told := p.g.news()
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
 		// Requests are counted one by one, since the body has no end.
-		for body := bufio.NewReader(r.Body.(*countedBody).body.ReadCloser); p.take(body, codec, calls, told) == nil; {
+		for body := bufio.NewReader(r.Body.(*countedBody).body.ReadCloser); p.take(body, codec, weigh, calls, told) == nil; {
 			if wait := p.g.door.refusedFor(access.CallerOf(ctx)); wait > 0 {
 				history.Sleep(ctx, wait)
 			}
@@ -84,7 +86,7 @@ func (g *Gateway) news() news {
 }
 
 // take starts the calls of the next request.
-func (p pipeHandler) take(body *bufio.Reader, codec codec, calls *openCalls, told news) error {
+func (p pipeHandler) take(body *bufio.Reader, codec codec, weigh func([]byte) int, calls *openCalls, told news) error {
 	size, err := binary.ReadUvarint(body)
 	if err != nil {
 		return err
@@ -96,16 +98,19 @@ func (p pipeHandler) take(body *bufio.Reader, codec codec, calls *openCalls, tol
 		return err
 	}
 	// The last of this function and the calls releases what is held.
-	held, users := int(size), new(atomic.Int64)
+	held, weight, users := int(size), 0, new(atomic.Int64)
 	users.Store(1)
 	ended := func() {
 		if users.Add(-1) == 0 {
 			door.release(caller, requestBytes, held)
+			door.releaseDecoded(caller, weight)
 		}
 	}
 	defer ended()
 	data := make([]byte, size)
 	if _, err := io.ReadFull(body, data); err != nil {
+		return err
+	} else if weight, err = door.holdDecoded(caller, weigh(data)); err != nil {
 		return err
 	} else if err := codec.Unmarshal(data, request); err != nil {
 		return err

@@ -80,12 +80,15 @@ func checkPlanned(spec *reprisev1.JobSpec) error {
 // itemsOf returns an array's items, one on each line, once it has checked that no argument would be given twice.
 func itemsOf(req *reprisev1.SubmitRequest) (string, error) {
 	spec, list := req.Spec, strings.TrimPrefix(req.ItemsJson, "\uFEFF")
-	common := gjson.Parse(spec.ArgsJson).Map()
+	common := map[string]bool{}
+	for name := range gjson.Parse(spec.ArgsJson).ForEach {
+		common[name.Str] = true
+	}
 	for _, name := range []string{study.ResultsKey, study.SourcesKey} {
-		if _, taken := common[name]; taken && len(spec.After) > 0 {
+		if common[name] && len(spec.After) > 0 {
 			return "", fmt.Errorf("a job that waits for others gets the argument %q from them; rename yours", name)
 		} else if len(spec.After) > 0 {
-			common[name] = gjson.Result{}
+			common[name] = true
 		}
 	}
 	if spec.Array == nil {
@@ -96,11 +99,13 @@ func itemsOf(req *reprisev1.SubmitRequest) (string, error) {
 	var lines []string
 	oneLine := strings.NewReplacer("\n", " ")
 	for _, item := range gjson.Parse(list).ForEach {
-		if !item.IsObject() {
+		if len(lines) == study.MaxItems {
+			return "", atMost("the number of items", int(gjson.Get(list, "#").Int()), study.MaxItems)
+		} else if !item.IsObject() {
 			return "", fmt.Errorf(`item %d is not an object, such as {"theta": 0.5}`, len(lines))
 		}
 		for name := range item.ForEach {
-			if _, taken := common[name.Str]; taken {
+			if common[name.Str] {
 				return "", fmt.Errorf("item %d has %.100q, which is an argument of every member already", len(lines), name.Str)
 			}
 		}
@@ -111,7 +116,7 @@ func itemsOf(req *reprisev1.SubmitRequest) (string, error) {
 	}
 	items := strings.Join(lines, "\n")
 	spec.Array.Size, spec.Array.ItemsHash = uint32(len(lines)), model.Checksum([]byte(items))
-	return items, atMost("the number of items", len(lines), study.MaxItems)
+	return items, nil
 }
 
 // givenBy returns what a job hands to its dependents, which is nothing until it has ended.

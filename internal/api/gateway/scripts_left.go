@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -62,12 +61,24 @@ func (g *Gateway) readLeft(ctx context.Context, job *reprisev1.Job) (*record.Lef
 	} else if err != nil {
 		return nil, err
 	}
+	account, held := exchangeOf(ctx), 0
+	defer func() { account.Release(held) }()
+	hold := func(bytes int) (err error) {
+		if err = account.Hold(bytes); err == nil {
+			held += bytes
+		}
+		return err
+	}
+	// The names in the text are copied.
+	if err := hold(2 * int(min(list.Size(), maxLeftBytes))); err != nil {
+		return nil, err
+	}
 	text, err := list.ReadKeyed(ctx, maxLeftBytes)
 	if err != nil {
 		return nil, err
 	}
-	left := new(record.Left)
-	if err := json.Unmarshal(text, left); err != nil {
+	left, err := record.DecodeLeft(text, hold)
+	if err != nil {
 		return nil, err
 	}
 	for i, file := range left.Files {

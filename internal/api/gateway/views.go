@@ -38,6 +38,9 @@ func containsFold(text, lowerPart string) bool {
 
 // SearchJobs returns a page of the caller's jobs that match.
 func (v views) SearchJobs(ctx context.Context, r *connect.Request[reprisev1.SearchJobsRequest]) (*connect.Response[reprisev1.SearchJobsResponse], error) {
+	if err := firstInvalid(atMost("the length of states", len(r.Msg.States), maxNames), atMost("the size of text", len(r.Msg.Text), largeRequest)); err != nil {
+		return nil, err
+	}
 	request := &reprisev1.ListJobsRequest{Before: r.Msg.Before, Limit: min(page(r.Msg.Limit), MaxPage-1) + 1, LiveOnly: len(r.Msg.States) > 0}
 	request.Where = conditionsOf(strings.TrimSpace(r.Msg.Text))
 	var states []string

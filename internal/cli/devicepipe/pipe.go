@@ -206,10 +206,12 @@ func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, 
 		defer close(sent)
 		p.send(c)
 	}()
-	defer context.AfterFunc(ctx, func() {
+	cancel := func() {
 		<-sent
 		p.send(call{ID: c.ID, Call: "cancel"})
-	})()
+	}
+	spare := context.AfterFunc(ctx, cancel)
+	defer func() { spare() }()
 	ended, stopping := ctx.Done(), (<-chan struct{})(nil)
 	if c.command != nil {
 		ended = runner.Closing(ctx)
@@ -221,14 +223,23 @@ func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, 
 		case <-stopping:
 			return answer{}, node.ErrDevicesLost
 		case <-p.closed:
-			return answer{}, node.ErrDevicesLost
-		case a := <-answers.each:
-			if a.Error != "" {
-				return a, errors.New(a.Error)
-			} else if a.Done {
-				return a, nil
+			if len(answers.each) == 0 {
+				return answer{}, node.ErrDevicesLost
 			}
-			progress(a)
+		case a := <-answers.each:
+			switch {
+			case a.Error != "":
+				return a, errors.New(a.Error)
+			case a.Done:
+				return a, nil
+			case a.Returned && c.command != nil:
+				if spare() { // It has no work left to stop, and an isolated device would be killed for writing on.
+					spare = context.AfterFunc(runner.Heard(ctx), cancel)
+				}
+				runner.Returned(ctx)
+			default:
+				progress(a)
+			}
 		}
 	}
 }
@@ -291,10 +302,6 @@ func (r *remote) askRun(ctx context.Context, c *provider.Command, others []*comm
 		})
 	}
 	a, err := r.ask(ctx, call{Call: "run", Device: r.Name, command: r.commandOf(c), Others: others}, func(a answer) {
-		if a.Returned {
-			runner.Returned(ctx)
-			return
-		}
 		values := make(map[string]any, len(a.Shot))
 		for key, value := range a.Shot {
 			values[key] = value

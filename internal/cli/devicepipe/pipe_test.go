@@ -28,6 +28,35 @@ func TestOnlyAnAnswerToNoCallBreaksThePipe(t *testing.T) {
 	}
 }
 
+func TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sent strings.Builder
+		closed, slow := make(chan struct{}), make(chan struct{})
+		p := &pipe{closed: closed, out: json.NewEncoder(&sent), open: map[uint64]*awaited{}}
+		d, window := runner.New("lab", []*reprisev1.Device{{}}), &agent.Window{End: model.Time(time.Minute)}
+		defer d.Close()
+		shots, err := 0, io.ErrNoProgress
+		d.Launch(0, &agent.Command{Window: window}, func(task *runner.Task) {
+			_, err = p.ask(task.Work(), call{Call: "run", command: new(command)}, func(answer) { <-slow; shots++ })
+		})
+		write := func(lines string) {
+			synctest.Wait()
+			if err := p.read(json.NewDecoder(strings.NewReader(lines))); err != nil {
+				t.Error(err)
+			}
+			synctest.Wait()
+		}
+		write(`{"id": 1, "returned": true}`)
+		d.Release(0, window)
+		write(strings.Repeat(`{"id": 1, "shot": {}}`, 50) + `{"id": 1, "done": true}`)
+		close(closed)
+		close(slow)
+		if synctest.Wait(); err != nil || shots != 50 || strings.Contains(sent.String(), "cancel") {
+			t.Errorf("the run ended with %v after %d of 50 shots, and was sent %s", err, shots, &sent)
+		}
+	})
+}
+
 func TestAnAbandonedRunKeepsItsDeviceUntilAStoppedAgentHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stopping := make(chan struct{})

@@ -83,8 +83,9 @@ type Agent struct {
 	named uint64
 	// claimed says that the grid had answered just before its start.
 	claimed bool
-	// polled is the latest Progress.Through.
-	polled model.Time
+	// polled is the latest Progress.Through, and delivering came with it.
+	polled     model.Time
+	delivering bool
 	// inCharge says that the schedule names this incarnation, and applied how
 	// many of its control inputs the grid has taken into account.
 	inCharge bool
@@ -93,6 +94,11 @@ type Agent struct {
 	// tracer may be nil. It was last given the epoch traced.
 	tracer Trace
 	traced model.Epoch
+
+	// bulletins are not yet offered.
+	bulletins []*bulletin
+	// salvager has sent a Salvage, if not nil.
+	salvager *actor.Addr
 
 	lease lease
 	pool  pool
@@ -187,6 +193,8 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 	case Leave:
 		d := a.beginDeparture()
 		d.asker, d.deadline = &from, a.env.Uptime()+m.Patience
+	case Salvage:
+		a.salvager, a.due = &from, true
 	case Wake:
 		a.due = true
 	case alarm:
@@ -243,6 +251,10 @@ func (a *Agent) Flush() {
 			a.runDevices()
 		}
 	}
+	if !a.departure.finished() {
+		a.sendBulletins()
+	}
+	a.salvage()
 	a.depart()
 	a.lease.startBy.Store(int64(a.currentUntil()))
 	a.outbox.producer.Flush()

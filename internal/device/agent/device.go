@@ -19,8 +19,9 @@ type device struct {
 	failed, listedDown bool
 	// startedDown says that it has not worked since the agent's start, whose gates for it may be missing.
 	startedDown bool
-	// reported is the Seq of the latest control input about this device.
+	// reported is the Seq of the latest control input about this device, and unsent counts the bulletins that are to follow it.
 	reported uint64
+	unsent   int
 
 	// Both are in order of start. begun holds the windows that have not
 	// been closed: a driver may still be holding their results.
@@ -116,7 +117,9 @@ func (d *device) begin(w *window) {
 }
 
 // settled reports whether the schedule reflects all that the agent has said about a device.
-func (a *Agent) settled(d *device) bool { return a.inCharge && a.applied >= d.reported }
+func (a *Agent) settled(d *device) bool {
+	return a.inCharge && d.unsent == 0 && a.applied >= d.reported
+}
 
 func (a *Agent) runnable(d *device) bool { return a.settled(d) && !d.failed && !d.listedDown }
 
@@ -143,7 +146,7 @@ func (w *window) holdsItems() bool {
 func (a *Agent) runDevices() {
 	now := a.now()
 	congested := a.outbox.unsavedBytes() > maxUnsavedBytes
-	starting := !congested && a.wokeAt == 0 && a.departure == nil && a.current(now)
+	starting := !congested && a.wokeAt == 0 && a.departure == nil && a.salvager == nil && a.current(now)
 	if now >= a.restUntil {
 		a.restUntil = math.MaxInt64
 		for _, d := range a.devices {
@@ -159,7 +162,7 @@ func (a *Agent) runDevices() {
 	var progress Progress
 	if !congested {
 		progress = a.driver.Poll(now, reporter{a})
-		a.polled = progress.Through
+		a.polled, a.delivering = progress.Through, progress.Delivering
 	}
 	wake, outOfNews := now+model.Time(heartbeatInterval), a.OutOfNews()
 	if progress.Next != 0 {

@@ -301,7 +301,7 @@ func (d *scriptedDriver) Poll(now model.Time, report agent.Reporter) agent.Progr
 			}
 		}
 	}
-	progress := agent.Progress{Through: d.through}
+	progress := agent.Progress{Through: d.through, Delivering: d.holding}
 	if len(d.running) > 0 || d.period > 0 {
 		progress.Next = now + model.Time(ms)
 	}

@@ -26,6 +26,16 @@ type Leave struct {
 	Patience time.Duration
 }
 
+// Salvage tells an agent that its devices' process has ended, so that it can hand over nothing.
+// It starts no more commands, and sends this back once all that they have returned is saved.
+type Salvage struct{}
+
+func (a *Agent) salvage() {
+	if a.salvager != nil && (!a.inCharge || !a.delivering && a.outbox.unsavedBytes() == 0) {
+		a.env.Send(*a.salvager, Salvage{})
+	}
+}
+
 // An Occupier is a Driver whose device may still be at work on a command that has been abandoned.
 type Occupier interface {
 	Occupied(device int) bool

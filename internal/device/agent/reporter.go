@@ -143,18 +143,6 @@ func (a *Agent) reportUp(devices []*device) {
 	a.report(devices, &journalpb.Control{Kind: &journalpb.Control_DevicesUp{DevicesUp: up}})
 }
 
-// report journals news about some devices, which do not run until the grid has applied it.
-func (a *Agent) report(devices []*device, news *journalpb.Control) {
-	if len(devices) == 0 {
-		return
-	}
-	seq := a.outbox.control(news)
-	for _, d := range devices {
-		d.reported = seq
-		a.activate(d)
-	}
-}
-
 func names(devices []*device) []string {
 	names := make([]string, len(devices))
 	for i, d := range devices {

@@ -41,6 +41,9 @@ func Returned(ctx context.Context) {
 	}
 }
 
+// Heard takes a context that stems from a command's. It returns the one that ends only once no more of its answers count.
+func Heard(ctx context.Context) context.Context { return taskOf(ctx).ctx }
+
 // Delivers reports whether the device has returned from its latest call with results.
 func (t *Task) Delivers() bool {
 	t.mu.Lock()
@@ -79,7 +82,7 @@ func (d *Driver) reportLate(now model.Time, report agent.Reporter, progress *age
 			l.task.cancel()
 			return true
 		}
-		progress.Through = min(progress.Through, l.inWindow())
+		progress.Through, progress.Delivering = min(progress.Through, l.inWindow()), progress.Delivering || l.task.Delivers()
 		progress.WakeBy(now + model.Time(PollInterval))
 		return false
 	})

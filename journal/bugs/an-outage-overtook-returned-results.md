@@ -1,0 +1,23 @@
+# Results were lost while they were being passed on
+
+**How it showed.** A vendor's job of 200 circuits had returned, and one `check` failed during the 2 s in which its shots were passed on. Over half of the commands were `revoked`, and the session paid for them again.
+An isolated device that returned a million shots just before its window's end lost half of them.
+
+**Found by.** An independent tester (a model). By reading, the death of a Python provider lost the results that its agent already had, too.
+
+**Cause.** The agent journaled the outage at once, and a cell fails a revoked window's commands when it hears of that. The pipe told a device to stop although it had returned, and an isolated one is killed soon after such a word. An agent whose provider had died stopped at once.
+
+**Fix.** A result counts from when it was returned, so whatever would end its command waits until it is saved.
+
+- An outage is held back until its windows' answers are saved, or none has been for 3 s. Later news of the same devices waits behind it. It keeps its own time, so refunds count from the failure.
+- A device that has returned is told to stop only once nobody would hear it.
+- An agent whose provider has died reads the rest of the pipe, starts nothing, and saves what it has, for up to 4 s.
+
+| Rejected | Why |
+|---|---|
+| The cell keeps a revoked window's commands open until the agent closes it | It changes replayed decisions, so it would help only after `finalize`. Every failure's outcomes would also come later. |
+| Offer the outage just after the last result | They go to different lanes, and large results wait in line. |
+
+**Tests.** `TestResultsThatWereReturnedGoBeforeAnOutage`, `TestAnOutageDoesNotWaitForEverForResults`, `TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned`, `TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead`.
+
+**Cost.** The grid hears of such an outage later, by the time that the results take. A window that passes wholly in that time is not revoked, and its commands get `window_ended`.

@@ -155,6 +155,8 @@ def test_a_database_is_watched_until_the_script_changes_it(scripts, statement, s
     "writes",
     [
         "sqlite3.connect(':memory:').backup(disk)",
+        "assert type(disk) is sqlite3.Connection",
+        "sqlite3.connect(':memory:', factory=type('Own', (sqlite3.Connection,), {})).backup(disk)",
         "disk.set_authorizer(None), disk.executescript('delete from t')",
         "with disk.blobopen('t', 'v', 1) as blob: blob.write(b'b')",
     ],

@@ -316,6 +316,23 @@ def test_a_step_that_makes_a_sandboxs_scratch_files_again_has_its_saved_result(s
     assert first.lines == last.lines != [] and len(list(scratch.iterdir())) == 2
 
 
+def test_so_has_one_that_gives_its_working_files_random_names(scripts, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    first, last = scripts.to_the_end(f"""
+        import tempfile
+        from reprise._script import host, sandbox
+        host.SETTING["isolated"], sandbox.SCRATCH = True, [{str(scratch)!r}]
+        @reprise.step
+        def solve():
+            tempfile.mkdtemp(dir={str(scratch)!r}), os.mkdir(name := "run" + os.urandom(4).hex())
+            return pathlib.Path(name, "out").write_text(name), name
+        print(solve(), [(str(each), each.read_text()) for each in pathlib.Path().glob("run*/*")], len(os.listdir()))
+        host.SETTING["isolated"] = False
+        client.devices(), crash()
+    """)
+    assert first.lines == last.lines != []
+
+
 def test_so_has_one_that_then_misses_a_temporary_folder(scripts, tmp_path):
     (scratch := tmp_path / "scratch").mkdir()
     first = scripts.run(f"""
@@ -421,13 +438,13 @@ def test_without_the_cache_a_saved_result_stands_if_a_program_writes_the_same(sc
 
 
 @pytest.mark.parametrize("in_step", [False, True])
-def test_a_resume_adds_no_row_twice_to_a_file_behind_a_link(scripts, tmp_path, in_step):
+def test_a_resume_adds_no_bytes_twice_to_a_file_behind_a_link(scripts, tmp_path, in_step):
     (scratch := tmp_path / "scratch").mkdir()
     (scripts.folder / "out").symlink_to(scratch)
     first = scripts.run(f"""
         {"@reprise.step" * in_step}
         def add(n):
-            with open("out/rows", "a") as rows: rows.write(n)
+            with open("out/rows", "ab") as rows: rows.write(n.encode())
         add("1"), client.devices(), crash(), add("2")
     """)
     last = scripts.resume(first.job)
@@ -462,8 +479,8 @@ def test_a_resume_that_would_add_no_row_twice_goes_on(scripts, tmp_path, adds):
 
 
 @pytest.mark.known_bug("the row is there twice")
-def test_nor_to_a_file_in_another_folder(scripts):
-    scripts.to_the_end("print(1, file=open(notes / 'rows', 'a'), flush=True), client.devices(), crash()")
+def test_nor_does_a_program_add_a_row_twice_in_another_folder(scripts):
+    scripts.to_the_end("os.system('echo 1 >> \"$NOTES/rows\"'), client.devices(), crash()")
     assert (scripts.notes / "rows").read_text() == "1\n", "the row is there twice"
 
 

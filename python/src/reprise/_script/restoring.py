@@ -176,12 +176,24 @@ def plan_repeat(answer: Json, changes: list[Json]) -> Plan | None:
                 plan.append(action)
             elif old and new:
                 agree = agree and _adds(old) and _adds(new)  # What does not repeat may be logged, as it may be printed.
+            elif "stray" in answer and host.SETTING["isolated"] and (action := _exchange(old, new)):
+                plan.append(action)
             elif it := old or new:
                 is_there = it.get("company") and (it is new or (_after(it) == GONE) != os.path.lexists(path))
                 is_others = "root" in it and not it.get("named")
                 agree = agree and bool(_adds(it) or is_there or is_others or (it is new and "files" not in answer))
     # A rerun has no other use than to repeat the job, and names each output that differs.
     return plan if agree or host.SETTING["reruns"] else None
+
+
+def _exchange(old: Json | None, new: Json | None) -> _Action | None:
+    """Puts the recorded call's new files in place of this one's, if their names differ. A sandbox has nobody else's."""
+    it = old or new
+    if not it or it.get("found") != GONE or it.get("doubt") or it.get("company") or path_of(it) in folders.held:
+        return None
+    if old:
+        return None if os.path.lexists(path_of(old)) else _action(old)
+    return _Action(it | {"state": GONE, "link": "", "mode": 0, "start": None, "at": 0}, None)
 
 
 def _correction(old: Json, new: Json) -> _Action | None:

@@ -10,7 +10,7 @@ A private copy counts as the user's too, since a script may move a file's only v
 ## One owner
 
 The cache has the number of the latest start. That start writes to a named pipe on which the leader of each earlier script's process group waits, which ends the script even if its command is paused.
-Every start looks at the number ten times a second, and before each file that it publishes. Before publishing it also has the job confirm its turn, for a start on a machine with another cache.
+Every start looks at the number ten times a second, and before each file that it publishes. Before publishing it also has the job confirm its turn, for a start on a machine with another cache. One of those that is cut off [hears through the folder](bugs/a-cut-off-start-with-another-cache-wrote-on.md).
 
 - **A lock that the later start waits for** would hang behind a paused command. Only publishing takes one, and the wait for it ends after 10 s with an error.
 - **Signals to a recorded process id** may hit another process on a shared home folder. A pipe works only on its own machine, and only while its reader lives.

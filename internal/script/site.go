@@ -211,7 +211,7 @@ func (in *incarnation) openWorkspace(ctx context.Context, r *record.Record, b *B
 	}
 	return workspace.Open(store, workspace.Start{
 		Site: workspace.Site{Folder: at.folder, Working: at.working}, Turn: in.number, InPlace: in.options.InPlace, IsStale: how.isStale,
-		CanMount: process.CanBind, Note: in.options.note, First: firstOf(r),
+		CanMount: process.CanBind, Note: in.options.note, First: firstOf(r), IsCutOff: func() bool { return in.link.unsavedBeats.Load() > 0 },
 		IsRecorded: func(name string) bool { return recorded[name] }, MayBeSecret: hasCredentialsName,
 		Complete: func(folder string) error { return b.complete(ctx, folder, at.folder, in.options) },
 		Past: func(has func(path string) bool) workspace.Past {

@@ -1,6 +1,8 @@
 package workspace
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"fmt"
 	"io/fs"
@@ -246,12 +248,33 @@ func (m *merge) weighRestored(name string) bool {
 	case ranProgram && (!theirs.exists() || theirs.Size < ours.Size && m.begins(name) && !m.mayBeOthers(name)): // A power cut may shorten it.
 		return true
 	case !ours.isFile() || begins(m.inTheirs(name), m.inCopy(name)) || m.isFirst(m.Private, name, ours):
-	case theirs.exists() && name == mainOf(name) && !m.begins(name) && (ranProgram || m.hadSuccessor(name)):
+	case theirs.exists() && name == mainOf(name) && !m.begins(name) && (ranProgram || m.mayBeSuccessors(name, theirs)) && !hasLinesOf(m.inTheirs(name), m.inCopy(name)):
 		m.withheld = append(m.withheld, name)
 	default:
 		m.strays = append(m.strays, name)
 	}
 	return false
+}
+
+// hasLinesOf reports whether a file has all of another's lines, in order. The steps then only saw parts of a log that has gone on.
+func hasLinesOf(whole, part string) bool {
+	var lines [2]*bufio.Scanner
+	for i, path := range []string{whole, part} {
+		file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		lines[i] = bufio.NewScanner(file)
+	}
+	for lines[1].Scan() {
+		for found := false; !found; found = bytes.Equal(lines[0].Bytes(), lines[1].Bytes()) {
+			if !lines[0].Scan() {
+				return false
+			}
+		}
+	}
+	return lines[1].Err() == nil
 }
 
 // isSame reports whether the user's folder has the script's content under a name.

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,9 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // tick returns once the clock that dates files has passed the present.
@@ -329,11 +329,86 @@ func TestALargeFileThatTheScriptHasOpenChangesOnlyOnceAVersionIsAside(t *testing
 }
 
 func TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion(t *testing.T) {
-	knownbug.Fails(t, "large is destroyed")
 	defer func(usual int64) { keptBytes = usual }(keptBytes)
 	keptBytes = 3
 	j := newJob(t, files{"large": "12345"})
 	j.crash(files{"log": "1"})
 	j.start(files{"large": "6"}).Close()
 	j.wantKept(files{"large": "12345"})
+}
+
+func TestALaterJobIsBlamedOnlyForAFileThatItMayHaveOverwritten(t *testing.T) {
+	for _, c := range []struct {
+		during, after files
+		isWithheld    bool
+	}{{after: files{"seen": "9\n"}}, {during: files{"seen": "1\n2\n3\n4\n"}}, {during: files{"seen": "9\n"}, isWithheld: true}} {
+		j := newJob(t, nil)
+		j.crash(files{"log": "1"})
+		(&job{T: t, folder: j.folder, store: StoreOf(j.store.cache, 8, time.Unix(1, 0))}).crash(c.during)
+		check(t, c.after.writeIn(j.folder))
+		w := j.start(nil)
+		check(t, files{"seen": "2\n4\n"}.writeIn(w.Site().Working))
+		w.Restored(j.in("seen"), false)
+		if err := w.Publish(t.Context()); (err != nil) != c.isWithheld {
+			t.Errorf("with %v, publishing says %v", c, err)
+		}
+		w.Close()
+		j.wantKept(files{"ours": "2\n4\n"})
+	}
+}
+
+func TestRepositoriesThatTakeEachOthersNamesGoWithTheirFolders(t *testing.T) {
+	for script, wanted := range map[string]files{
+		"b>c a>b":     {"b/.git/HEAD": "a", "c/.git/HEAD": "b"},
+		"a>0 b>a":     {"0/.git/HEAD": "a", "a/.git/HEAD": "b"},
+		"b> a>b":      {"b/.git/HEAD": "a"},
+		"a>c b>a c>b": {"a/.git/HEAD": "b", "b/.git/HEAD": "a"},
+	} {
+		j := newJob(t, files{"a/.git/HEAD": "a", "b/.git/HEAD": "b"})
+		j.crash(files{"log": "1"})
+		w := j.start(files{"log": "1"})
+		for move := range strings.FieldsSeq(script) {
+			if from, to, _ := strings.Cut(move, ">"); to == "" {
+				check(t, os.RemoveAll(filepath.Join(w.Site().Working, from)))
+			} else {
+				check(t, os.Rename(filepath.Join(w.Site().Working, from), filepath.Join(w.Site().Working, to)))
+			}
+		}
+		j.publish(w)
+		wanted["log"] = "1"
+		j.want(wanted)
+		j.wantKept(files{"a": "a", "b": "b"})
+	}
+}
+
+func TestALargeFileThatCompiledCodeOnlyOpensForWritingLeavesNoCopy(t *testing.T) {
+	defer func(usual int64) { keptBytes = usual }(keptBytes)
+	keptBytes = 3
+	j := newJob(t, files{"large": "12345"})
+	j.crash(files{"log": "1"})
+	w := j.start(files{"log": "1"})
+	file, err := os.OpenFile(w.Site().Working+"/large", os.O_RDWR, 0)
+	if j.publish(w, err, file.Close()); len(filesIn(j.folder, true)) != 2 {
+		t.Fatalf("the folder has %q", filesIn(j.folder, true))
+	}
+}
+
+func TestAStartThatIsCutOffHearsOfALaterOneWithAnotherCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJob(t, files{"thesis": "1"})
+		first := j.start(nil)
+		defer first.Close()
+		first.start.IsCutOff = func() bool { return true }
+		ctx, stop := context.WithCancelCause(t.Context())
+		defer stop(nil)
+		go first.Watch(ctx, stop)
+		later, err := Open(StoreOf(t.TempDir(), 7, time.Unix(1, 0)), Start{
+			Site: Site{j.folder, j.folder}, Turn: 2, InPlace: true, Past: func(func(string) bool) Past { return Past{HasRun: true} },
+		})
+		check(t, err)
+		defer later.Close()
+		if !errors.Is(context.Cause(ctx), ErrSuperseded) || len(filesIn(j.folder, true)) != 1 {
+			t.Fatalf("the first has ended with %v, and the folder has %q", context.Cause(ctx), filesIn(j.folder, true))
+		}
+	})
 }

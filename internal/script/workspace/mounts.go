@@ -42,20 +42,28 @@ func (w *Workspace) followMounts(r *root, users *userFolder) (err error) {
 			now[was] = name
 		}
 	}
+	if err != nil {
+		return err
+	}
+	placeholders := maps.Clone(r.mounts)
 	for _, was := range slices.Sorted(maps.Values(lost)) {
-		name, isMoved := now[was]
-		switch {
-		case err != nil:
-			return err
-		case !isMoved:
-			err = cmp.Or(users.clear(was), users.moveAside(was))
-		default:
-			r.mounts[name], r.skipped[name] = r.mounts[was], true
-			if !exists(filepath.Join(r.Root, name)) { // Otherwise an earlier start has moved it.
-				err = users.move(was, name)
-			}
+		if delete(r.mounts, was); now[was] == "" {
+			err = cmp.Or(err, users.clear(was), users.moveAside(was))
 		}
-		delete(r.mounts, was)
+	}
+	for was, name := range now {
+		r.mounts[name], r.skipped[name] = placeholders[was], true
+	}
+	for len(now) > 0 && err == nil {
+		pending := slices.Sorted(maps.Keys(now))
+		at := slices.IndexFunc(pending, func(was string) bool { return now[now[was]] == "" })
+		was := pending[max(at, 0)]
+		name := now[was]
+		if delete(now, was); at < 0 { // Each waits for another's name, so one steps aside.
+			aside := was + "." + ownName(w.store.job)
+			now[aside], name = name, aside
+		}
+		err = users.move(was, name) // If that is taken, an earlier start has moved it.
 	}
 	return err
 }

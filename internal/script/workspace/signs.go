@@ -64,8 +64,15 @@ type claims struct {
 	// Its Python has changed the names in ours, given those in mentioned to programs, moved or removed those in moved, and set the modes.
 	ours, mentioned, moved, modes map[string]bool
 	// Others of the user's jobs ran in the folders of company meanwhile, and changed the names in others. Those of successors ran later.
-	company, successors []string
-	others              map[string]bool
+	company    []string
+	successors []successor
+	others     map[string]bool
+}
+
+// successor ran in a folder between two times.
+type successor struct {
+	folder      string
+	from, until int64
 }
 
 // claimsIn also counts the jobs of the folders around a root, and of the listed ones in it.
@@ -105,7 +112,7 @@ func (c *claims) add(sign, folder, root string) {
 		part = nameIn(root, folder)
 	}
 	if from, to := span(sign); from >= c.until {
-		c.successors = append(c.successors, part)
+		c.successors = append(c.successors, successor{part, from, to})
 	} else if to > c.began {
 		if isWithin(folder, root) { // A job in the user's home is no company for all of her others.
 			c.company = append(c.company, part)
@@ -120,7 +127,12 @@ func (c *claims) add(sign, folder, root string) {
 
 func (c claims) hadCompany(name string) bool { return isInAny(name, c.company) }
 
-func (c claims) hadSuccessor(name string) bool { return isInAny(name, c.successors) }
+// mayBeSuccessors reports whether a later job was running when a file last changed.
+func (c claims) mayBeSuccessors(name string, it version) bool {
+	return slices.ContainsFunc(c.successors, func(s successor) bool {
+		return isInAny(name, []string{s.folder}) && s.from <= it.Changed && it.Changed <= s.until
+	})
+}
 
 func isInAny(name string, folders []string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool { return folder == "" || isWithin(name, folder) })

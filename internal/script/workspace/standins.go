@@ -87,6 +87,7 @@ func (w *Workspace) Watch(ctx context.Context, stop func(error)) {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
+			w.listen()
 			if err := cmp.Or(w.CheckTurn(), w.checkStandIns()); err != nil {
 				stop(err)
 			}

@@ -11,4 +11,8 @@ func takeLease(*os.File) error { return errors.ErrUnsupported }
 
 func hasLease(*os.File) bool { return false }
 
+func takeReadLease(*os.File) error { return errors.ErrUnsupported }
+
+func hasReadLease(*os.File) bool { return false }
+
 func bornAt(string) int64 { return 0 }

@@ -23,7 +23,9 @@ const (
 	lifelinePrefix = "lifeline-"
 	// takeoverPatience bounds the wait for an earlier start that is paused.
 	takeoverPatience = 10 * time.Second
-	glance           = 5 * time.Millisecond
+	// knockFor is how long a knock stays. Watch looks several times in that.
+	knockFor = beat / 2
+	glance   = 5 * time.Millisecond
 )
 
 // Lifeline returns a path for process.Script.
@@ -32,10 +34,53 @@ func (w *Workspace) Lifeline() string { return w.store.path(fmt.Sprint(lifelineP
 // CheckTurn may return ErrSuperseded.
 func (w *Workspace) CheckTurn() error {
 	text, _ := os.ReadFile(w.store.path("turn")) // A cache that takes nothing has no other start either.
-	if latest, _ := strconv.Atoi(string(text)); latest > w.start.Turn {
+	if latest, _ := strconv.Atoi(string(text)); latest > w.start.Turn || w.hasHeardKnock.Load() {
 		return ErrSuperseded
 	}
 	return nil
+}
+
+// followsAnotherCache reports whether the start before this one may be running where the cache cannot tell it to end.
+func (w *Workspace) followsAnotherCache() bool {
+	text, _ := os.ReadFile(w.store.path("turn")) // As in CheckTurn.
+	latest, _ := strconv.Atoi(string(text))
+	return latest < w.start.Turn-1
+}
+
+func (w *Workspace) knockName() string { return fmt.Sprint(".", ownName(w.store.job), "-1") }
+
+// knock tells such a start through the folders, which it may share though it is cut off from the cluster.
+// The file is gone before this start's script could see it.
+func (w *Workspace) knock(isNeeded bool) {
+	hasKnocked := false
+	for _, r := range w.roots {
+		users := &userFolder{top: r.Root}
+		users.removeKnock(w.knockName()) // A start that was killed may have left it.
+		if isNeeded && users.leaveKnock(w.knockName(), fmt.Sprint(w.store.key, " ", w.start.Turn)) {
+			hasKnocked = true
+			defer users.removeKnock(w.knockName())
+		}
+	}
+	if hasKnocked {
+		time.Sleep(knockFor)
+	}
+}
+
+// listen makes CheckTurn fail from now on if a later start is knocking.
+func (w *Workspace) listen() {
+	if w.start.IsCutOff == nil || !w.start.IsCutOff() { // Otherwise the cluster tells it.
+		return
+	}
+	for _, r := range w.roots {
+		if folder, err := os.Open(r.Root); err == nil { // NFS then forgets that the name was missing.
+			_ = folder.Close() // It was only read.
+		}
+		text, _ := os.Readlink(filepath.Join(r.Root, w.knockName())) // It is seldom there.
+		turn, isOwn := strings.CutPrefix(text, w.store.key+" ")
+		if later, _ := strconv.Atoi(turn); isOwn && later > w.start.Turn {
+			w.hasHeardKnock.Store(true)
+		}
+	}
 }
 
 // takeOver returns once no other start changes the folders.

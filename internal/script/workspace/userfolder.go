@@ -71,13 +71,32 @@ func (u *userFolder) moveAside(name string) error {
 
 // copyAside keeps a version of a file that is about to be written.
 func (u *userFolder) copyAside(name, from string) error {
-	aside, err := u.vacancy(name)
-	if err = cmp.Or(err, copyFile(from, aside, versionOf(from).Look)); err == nil {
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = u.copyOpenAside(name, file, versionOf(from).Look)
+	return err
+}
+
+// dropIfSame removes a version that is aside, if its name still has the same bytes.
+func (u *userFolder) dropIfSame(name, aside string) {
+	if path := filepath.Join(u.top, name); versionOf(path).hasSameData(versionOf(aside).Look) && begins(path, aside) {
+		for os.Remove(aside) == nil && aside != u.replaced { // A folder stays if it holds something.
+			aside = filepath.Dir(aside)
+		}
+	}
+}
+
+func (u *userFolder) copyOpenAside(name string, from *os.File, it Look) (aside string, err error) {
+	aside, err = u.vacancy(name)
+	if err = cmp.Or(err, writeCopy(aside, from, it)); err == nil {
 		syncPath(aside)
 		syncPath(filepath.Dir(aside))
 		u.setAside = append(u.setAside, name)
 	}
-	return err
+	return aside, err
 }
 
 // move gives a free name to what has another.
@@ -235,6 +254,19 @@ func (u *userFolder) tidy(path string) {
 	defer u.keepTime()()
 	for path = filepath.Dir(path); filepath.Base(path) == copiesName || path != u.top && strings.HasPrefix(filepath.Base(path), OwnPrefix); path = filepath.Dir(path) {
 		_ = unix.Rmdir(path) // It stays if it holds something.
+	}
+}
+
+// leaveKnock makes a link that only holds a text, and reports whether it could.
+func (u *userFolder) leaveKnock(name, text string) bool {
+	defer u.keepTime()()
+	return os.Symlink(text, filepath.Join(u.top, name)) == nil
+}
+
+func (u *userFolder) removeKnock(name string) {
+	if path := filepath.Join(u.top, name); versionOf(path).Link != "" {
+		defer u.keepTime()()
+		_ = os.Remove(path) // The next start tries again.
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -46,6 +47,8 @@ type Start struct {
 	Complete func(folder string) error
 	// CanMount reports whether a script can be shown one folder in place of another.
 	CanMount func() bool
+	// IsCutOff reports whether the cluster has yet to answer this start.
+	IsCutOff func() bool
 	Note     func(format string, args ...any)
 }
 
@@ -67,8 +70,10 @@ type Workspace struct {
 	roots     []*root
 	isMounted bool
 	running   *os.File
-	// leave ends the signs that the job runs in the user's folders.
+	// leave ends the signs that the job runs in the user's folders, and the guards of her large files.
 	leave func()
+
+	hasHeardKnock atomic.Bool
 
 	mu sync.Mutex
 }
@@ -90,6 +95,9 @@ type root struct {
 	mounts   listing
 	linked   map[uint64][]string
 	standIns []standIn
+	// guards are by inode. guarded has the paths of the versions that those have set aside.
+	guards  map[uint64]guard
+	guarded map[string]string
 	// restored has the files that skipped steps have put back, but that somebody else may have written.
 	// Each says whether it may take its name if that is free.
 	restored map[string]bool
@@ -98,7 +106,7 @@ type root struct {
 // Open returns once the folders are as the job first found them. Close must follow.
 func Open(store Store, start Start) (_ *Workspace, err error) {
 	w := &Workspace{store: store, start: start, leave: func() {}}
-	isStillRunning := store.isRunning()
+	isStillRunning, mustKnock := store.isRunning(), w.followsAnotherCache()
 	_ = os.MkdirAll(store.path("contents"), 0o700) // Whatever needs the cache says so.
 	w.running = store.lock()
 	defer func() {
@@ -110,6 +118,7 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 		return nil, err
 	}
 	w.chooseRoots()
+	w.knock(mustKnock)
 	for _, r := range w.roots {
 		if err := w.find(r); err != nil {
 			return nil, err
@@ -126,7 +135,8 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 	if !slices.ContainsFunc(w.roots, func(r *root) bool { return !r.isKept }) {
 		_ = os.WriteFile(store.markOf(start.Site), nil, 0o600) // Without it, the recorded files must lie there.
 	}
-	w.leave = w.keepSigns()
+	endSigns, endGuards := w.keepSigns(), w.guardLinked()
+	w.leave = func() { endSigns(); endGuards() }
 	return w, nil
 }
 

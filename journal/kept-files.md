@@ -28,6 +28,15 @@ Each file waits for its own upload and entry. On three cores of a crowded machin
 Two things went wrong in the first version. A refused file [interrupted the script](bugs/a-refused-save-interrupted-its-script.md), over 30 times in a row.
 And each kept file counted as progress, so a script that always crashes and writes something new would never have failed. Files are kept at its last allowed crash, and count for nothing.
 
+## Who may read them
+
+A guess at credentials misses some, so the gateway gives a job's other readers only the files that its manifest or a request of its script names, and its executed notebook.
+
+- To leave the rest out of their lists would hide that something is missing. They see the names, and a download says why it is refused.
+- To keep nothing unasked brings back the first problem.
+
+The log still has each kept file's hash, by which a reader can test a guess at a short one.
+
 ## A job that is ended under its script
 
 A cancelled or terminated job logs nothing more, so its script's files were deleted: all that a long run had written.

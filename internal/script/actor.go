@@ -122,7 +122,7 @@ func (a *actor) actOnce(ctx context.Context, asked *request) (answer []byte, err
 	last.Log = append(last.Log, [2]any{record.EntryName, entry})
 	a.link.post(effects...)
 	a.playback.weight.Add(entry.Weight())
-	isFurther := entry.Strand != keptStrand && entry.Strand != executedStrand && a.playback.entries[entry.Place] == nil
+	isFurther := entry.Strand != record.KeptStrand && entry.Strand != executedStrand && a.playback.entries[entry.Place] == nil
 	if a.options.Hosted.Progress != nil && isFurther { // A script that only crashes must come to fail.
 		a.options.Hosted.Progress()
 	}

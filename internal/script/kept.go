@@ -20,9 +20,6 @@ import (
 
 // A runner deletes a script's folder, so it first saves what the script made there, as if the script had.
 
-// keptStrand has the places of those saves.
-const keptStrand = record.MainStrand + "/save:kept"
-
 const savedOtherwise = "the script has saved something else under that name, which stands"
 
 // smallAtOnce files are saved side by side, since each waits for several round trips.
@@ -117,7 +114,7 @@ func (k *keeper) keepAll(ctx context.Context) error {
 }
 
 func (k *keeper) noteSave(e record.Entry) {
-	if file := e.Output(); file != nil && e.Strand != keptStrand {
+	if file := e.Output(); file != nil && e.Strand != record.KeptStrand {
 		k.saved[file.Name] = *file
 		for folder := path.Dir(file.Name); folder != "." && folder != "/"; folder = path.Dir(folder) {
 			k.folders[folder] = true
@@ -130,7 +127,7 @@ func (k *keeper) keep(ctx context.Context, f leftover, position int) (why string
 	if hosted := k.host.options.Hosted; hosted.Isolation != nil && k.isHollow(f, hosted.MemoryMiB<<20) {
 		return "with their holes, the script's files are larger than its --memory", nil
 	}
-	asked := &request{Entry: record.Entry{Op: record.OpSave, Place: record.Place{Strand: keptStrand, Position: position}, Ask: string(encode(f.name))}, Name: f.name, Body: encode("bytes")}
+	asked := &request{Entry: record.Entry{Op: record.OpSave, Place: record.Place{Strand: record.KeptStrand, Position: position}, Ask: string(encode(f.name))}, Name: f.name, Body: encode("bytes")}
 	if asked.passed, err = k.open(f); err != nil {
 		return reasonOf(err), nil
 	}

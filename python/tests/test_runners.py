@@ -364,6 +364,24 @@ def test_a_mapped_input_takes_none_of_a_scripts_memory(submit, tmp_path):
     submit(source, inputs=[tmp_path / "large"], memory=100).result(PATIENCE_S)
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_what_a_script_only_left_on_its_runner_is_not_shared(grid, submit, tmp_path, is_cancelled):
+    source = "import reprise, time\nopen('a.cfg', 'w').write('secret'), reprise.save('fit', b'1'), print('saved')\n"
+    job = submit(source + "time.sleep(600)" * is_cancelled, client=researcher(grid, "ada"), readable_by=["li"])
+    if is_cancelled:
+        eventually(job.output)
+        job.cancel()
+    job.wait(PATIENCE_S)
+    assert job.outputs["a.cfg"] == grid.operator.job(job.id).outputs["a.cfg"] == b"secret"
+    shared = researcher(grid, "li").job(job.id).outputs
+    assert shared["fit"] == b"1"
+    with pytest.raises(reprise.ApiError, match="only its owner"):
+        shared["a.cfg"]
+    fetch = [grid.binary, "files", str(job.id), "--as", "li", "--out", tmp_path / "out"]
+    assert subprocess.run(fetch, env=grid.environment, check=False).returncode == 1
+    assert [each.name for each in (tmp_path / "out").iterdir()] == ["fit"]
+
+
 def test_a_script_is_shared_as_it_is_submitted(submit):
     status = submit("", shared_with=["noor"], readable_by=["ada", "li"], group="fits", on_fault="abort").wait(
         PATIENCE_S

@@ -181,6 +181,9 @@ func (g *Gateway) keeperOf(ctx context.Context, member files.Job, sha256 string)
 func (g *Gateway) getFile(w http.ResponseWriter, r *http.Request, id uint64) error {
 	ctx, query := r.Context(), r.URL.Query()
 	file, err := g.findNamedFile(ctx, id, query.Get("sha256"))
+	if err == nil {
+		err = g.mustBeShared(ctx, id, query.Get("sha256"))
+	}
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type scriptStates struct {
 	looks singleflight.Group
 	// left has the warnings of each job's record.Left.
 	left *lru.Cache[uint64, []string]
+	// shared has the hashes of the files that all of a job's readers may read, as far as its log has been read.
+	shared *lru.Cache[jobKey, map[string]bool]
 }
 
 type scriptState struct {
@@ -56,7 +58,8 @@ type scriptState struct {
 func newScriptStates() *scriptStates {
 	known, _ := lru.New[uint64, scriptState](liveJobs) // The size is positive.
 	left, _ := lru.New[uint64, []string](1 << 10)
-	return &scriptStates{known: known, left: left}
+	shared, _ := lru.New[jobKey, map[string]bool](sharedJobs)
+	return &scriptStates{known: known, left: left, shared: shared}
 }
 
 // mayHave reports whether a job is a script's, or its arguments have yet to be looked up.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -103,17 +104,20 @@ func (o *filesOptions) fetch(ctx context.Context, r remote, job uint64, files []
 	if stdout := r.command.OutOrStdout(); o.out.path == "-" {
 		return r.api.Download(ctx, job, files[0].Sha256, io.MultiWriter(tame(stdout, stdout), meter))
 	}
+	var refused error
 	for _, f := range files {
 		target := outputFile{filepath.Join(o.out.path, f.Name), o.out.force}
 		err := os.MkdirAll(filepath.Dir(target.path), 0o777)
 		if err == nil {
 			err = target.write(func(to *os.File) error { return r.api.Download(ctx, job, f.Sha256, io.MultiWriter(to, meter)) })
 		}
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodePermissionDenied { // The others may be shared.
+			refused = errors.Join(refused, fmt.Errorf("%q is not fetched: %w", f.Name, err))
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return refused
 }
 
 // bar is progress for bytes that are being "saved", for example.

@@ -8,15 +8,20 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 )
 
+// KeptStrand has the saves of the files that a runner found in an ended script's folder.
+const KeptStrand = MainStrand + "/save:kept"
+
 // Named gathers the hashes of all the files that a job names, without holding its record.
 type Named struct {
 	// Read has those that its script reads, and Saved its outputs.
 	Read, Saved map[string]bool
+	// Chosen has the outputs that were not merely left on a runner.
+	Chosen map[string]bool
 }
 
 // NewNamed starts with a manifest's.
 func NewNamed(m *Manifest) *Named {
-	n := &Named{Read: map[string]bool{}, Saved: map[string]bool{}}
+	n := &Named{Read: map[string]bool{}, Saved: map[string]bool{}, Chosen: map[string]bool{}}
 	for _, file := range m.Files {
 		n.Read[file.SHA256] = true
 	}
@@ -37,8 +42,10 @@ func (n *Named) Add(response *reprisev1.LogsResponse) error {
 
 func (n *Named) addEntry(e *Entry) {
 	into := n.Read
-	if e.Output() != nil {
-		into = n.Saved
+	if saved := e.Output(); saved != nil {
+		if into = n.Saved; e.Strand != KeptStrand {
+			n.Chosen[saved.SHA256] = true
+		}
 	}
 	for _, file := range e.Files() {
 		into[file.SHA256] = true

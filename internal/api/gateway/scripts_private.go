@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/history/records"
+	"github.com/reprise-grid/reprise/internal/script/record"
+)
+
+// A runner keeps whatever lies in an ended script's folder, and no rule can tell which of that is secret.
+// So a job's other readers get only the files that its owner gave it, or that its script saved.
+
+// sharedJobs bounds the jobs whose shared files are remembered.
+const sharedJobs = 32
+
+// jobKey tells a job from one that a restore has given its id.
+type jobKey struct {
+	id        uint64
+	submitted time.Time
+}
+
+// mustBeShared fails if a job's file is for its owner and the operators alone, and the caller is neither.
+func (g *Gateway) mustBeShared(ctx context.Context, id uint64, sha256 string) error {
+	known, err := g.outline(ctx, id)
+	if caller := access.CallerOf(ctx); err != nil || caller.Operator || caller.User == known.owner {
+		return err
+	}
+	key := jobKey{id, known.submitted}
+	if shared, _ := g.scripts.shared.Get(key); shared[sha256] {
+		return nil
+	}
+	job, err := g.wholeJob(ctx, id)
+	script := record.ManifestOf(job.GetSpec())
+	if err != nil || script == nil || job.Spec.Hosting == nil || slices.ContainsFunc(script.Files, func(f record.File) bool { return f.SHA256 == sha256 }) {
+		return err
+	}
+	named := record.NewNamed(script)
+	if err := g.readLogs(ctx, records.Query{Request: &reprisev1.LogsRequest{Job: id, Kinds: []string{"telemetry"}}}, named.Add); err != nil {
+		return err
+	}
+	maps.Copy(named.Read, named.Chosen)
+	if g.scripts.shared.Add(key, named.Read); named.Read[sha256] {
+		return nil
+	} else if mayHaveLeft(job) {
+		left, err := g.readLeft(ctx, job)
+		if err != nil || left != nil && slices.ContainsFunc(left.Files, func(f record.File) bool { return f.SHA256 == sha256 && f.IsExecutedNotebook() }) {
+			return err
+		}
+	}
+	return refuse(connect.CodePermissionDenied, "only its owner may read a file that job %d left on its runner; a script shares one with `reprise.save`", id)
+}

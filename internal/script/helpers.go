@@ -58,7 +58,7 @@ type work struct {
 	*record.Record
 	steps   map[record.Place]*record.Entry
 	entries map[string][]*record.Entry
-	lines   map[string][]*record.Line
+	lines   lineIndex
 }
 
 // beginMap takes the number of steps in each share. A helper that has come to its own map is answered with its share.
@@ -137,7 +137,7 @@ func (s *helpers) isAtWork(ctx context.Context, h *helper, job *reprisev1.Job) b
 	if strings.HasPrefix(job.WaitingFor, hosting.Awaited) {
 		return false
 	} else if !h.arrived {
-		r, err := record.Read(ctx, s.link.api, job, 0)
+		r, err := record.ReadSifted(ctx, s.link.api, job, 0, record.NoLine)
 		h.arrived = err == nil && len(r.Arrivals) > 0 && !h.differs(r)
 	}
 	return h.arrived
@@ -171,7 +171,7 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 		s.host.options.note("Helper job %d is of no use, as the script's files, or variables that the mapped function reads, differ there, or it has no sandbox. Get such values from a step.", id)
 		return w, nil
 	}
-	w.steps, w.lines = newPlayback(w.Entries).entries, linesWithin(w.Output)
+	w.steps, w.lines = newPlayback(w.Entries).entries, indexLines(w.Output)
 	for i := range w.Entries {
 		if e := &w.Entries[i]; e.Op == record.OpEmit || e.Op == record.OpResult || e.Output() != nil {
 			for _, strand := range lineage(e.Strand) {
@@ -232,7 +232,7 @@ func (s *helpers) bring(ctx context.Context, asked *request) (answer []byte, err
 		}
 		requests = append(requests, again)
 	}
-	for _, line := range h.work.lines[asked.Name] {
+	for _, line := range h.work.lines.within(asked.Name) {
 		s.host.reach(record.Place{Strand: line.Strand, Position: line.Position - 1})
 		s.host.Print(line.Stream, line.Strand, []byte(line.Text))
 		s.host.turn(line.Strand, line.Strand)

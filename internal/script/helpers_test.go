@@ -22,7 +22,7 @@ func TestAScriptComputesAStepWhoseHelpersFileIsOutOfReach(t *testing.T) {
 			return connect.NewError(connect.CodeFailedPrecondition, errors.New("the archive is down"))
 		}},
 		steps: map[record.Place]*record.Entry{step.Place: &step},
-		lines: map[string][]*record.Line{"call": {{Stream: record.Stdout, Text: "its line\n"}}},
+		lines: indexLines([]record.Line{{Place: record.Place{Strand: "call"}, Stream: record.Stdout, Text: "its line\n"}}),
 	}}
 	close(h.started)
 	s.byShare.Store(step.Strand, h)

@@ -59,7 +59,7 @@ func (in *incarnation) joinRecords(ctx context.Context, own *record.Record) (*re
 	} else if client.Final(job.State) {
 		return nil, errHelped
 	}
-	joined, err := record.Read(ctx, in.api, job, in.job.StartEpoch)
+	joined, err := record.ReadSifted(ctx, in.api, job, in.job.StartEpoch, record.NoLine)
 	if err != nil {
 		return nil, err
 	} else if joined.Manifest.Format < 3 { // It cannot show that a helper's work is the same, so that job computes it all.

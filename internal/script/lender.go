@@ -39,7 +39,7 @@ func newLender(ctx context.Context, api *client.Client, old uint64, own *record.
 	if err != nil {
 		return nil, err
 	}
-	r, err := record.Read(ctx, api, job, job.EndEpoch)
+	r, err := record.ReadSifted(ctx, api, job, job.EndEpoch, record.NoLine)
 	if err != nil {
 		return nil, err
 	}

@@ -100,7 +100,7 @@ func (in *incarnation) checkResume(ctx context.Context) error {
 	if in.options.Hosted.Turn != 0 || len(record.ManifestOf(in.job.Spec).Requirements) == 0 {
 		return nil
 	}
-	r, err := record.Read(ctx, in.api, in.job, 0)
+	r, err := record.ReadSifted(ctx, in.api, in.job, 0, record.NoLine)
 	if err != nil {
 		return err
 	}

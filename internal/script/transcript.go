@@ -30,23 +30,6 @@ const (
 // source is one strand's use of one stream.
 type source struct{ strand, stream string }
 
-// tail is the end of what earlier incarnations logged of a source: the lines since its last request, by their texts withoutReadings.
-type tail struct {
-	position int
-	texts    map[string][]string
-}
-
-// take reports whether a line is one of the tail's that has not been printed again before.
-func (t *tail) take(text string) bool {
-	key := withoutReadings(text)
-	alike := t.texts[key]
-	if len(alike) == 0 || alike[0] != text && !tellsThePresent(text, time.Now()) {
-		return false
-	}
-	t.texts[key] = alike[1:]
-	return true
-}
-
 type partialLine struct {
 	text  []byte
 	shown int
@@ -62,55 +45,27 @@ type transcript struct {
 	mu        sync.Mutex
 	positions map[string]int
 	partial   map[source]*partialLine
-	tails     map[source]*tail
-	// within has the recorded lines of each strand.
-	within map[string][]*record.Line
+	// earlier is what other incarnations have logged, and recorded has the lines that skipped steps show again.
+	earlier  printed
+	recorded lineIndex
 	// unmarked is the strand that the main thread is in. It gets the output that names none, as that of other programs.
-	unmarked     string
-	bytes, lines int
-	timer        *time.Timer
+	unmarked string
+	volume
+	timer *time.Timer
 }
 
 func newTranscript(earlier []record.Line, o Options, keep func([]record.Line)) *transcript {
 	return &transcript{
 		screens: map[string]io.Writer{record.Stdout: cmp.Or(o.Stdout, io.Discard), record.Stderr: cmp.Or(o.Stderr, io.Discard)}, keep: keep,
-		positions: map[string]int{}, partial: map[source]*partialLine{}, tails: map[source]*tail{}, within: linesWithin(earlier), unmarked: record.MainStrand,
+		positions: map[string]int{}, partial: map[source]*partialLine{}, recorded: indexLines(earlier), unmarked: record.MainStrand,
 	}
-}
-
-// linesWithin returns those of each strand but the main one, with those of the strands that it started.
-func linesWithin(lines []record.Line) map[string][]*record.Line {
-	within := map[string][]*record.Line{}
-	for i := range lines {
-		for _, strand := range lineage(lines[i].Strand) {
-			within[strand] = append(within[strand], &lines[i])
-		}
-	}
-	return within
 }
 
 // follow has the transcript go on from lines that are logged already.
-func (t *transcript) follow(logged []record.Line) {
-	for _, line := range logged {
-		from := source{line.Strand, line.Stream}
-		if t.tails[from] == nil || t.tails[from].position < line.Position {
-			t.tails[from] = &tail{line.Position, map[string][]string{}}
-		}
-		key := withoutReadings(line.Text)
-		t.tails[from].texts[key] = append(t.tails[from].texts[key], line.Text)
-		t.count(line)
-	}
+func (t *transcript) follow(logged printed) {
+	logged.sort()
+	t.earlier, t.volume = logged, logged.volume
 }
-
-// count adds a line to those that are logged.
-func (t *transcript) count(line record.Line) {
-	if t.bytes += len(line.Text); len(line.Strand) > freeStrandBytes {
-		t.bytes += len(line.Strand)
-	}
-	t.lines++
-}
-
-func (t *transcript) isFull() bool { return t.bytes > maxOutputBytes || t.lines > maxOutputLines }
 
 // turn notes that a thread goes on in another strand. The start of a line is logged as it is, so that it comes before the rest.
 func (t *transcript) turn(from, to string) {
@@ -185,15 +140,7 @@ func lineEnd(text []byte) int {
 func (t *transcript) appendIfNew(lines []record.Line, from source, text []byte) []record.Line {
 	line := record.Line{Place: record.Place{Strand: from.strand, Position: t.positions[from.strand]}, Stream: from.stream}
 	line.Text = strings.ToValidUTF8(string(text), "\uFFFD")
-	if logged := t.tails[from]; logged != nil && line.Position <= logged.position {
-		if line.Position < logged.position {
-			return lines
-		}
-		if logged.take(line.Text) {
-			return lines
-		}
-	}
-	if t.isFull() {
+	if t.earlier.take(line) || t.isFull() {
 		return lines
 	}
 	lines = append(lines, line)
@@ -232,9 +179,9 @@ func (t *transcript) showPartial() {
 func (t *transcript) repeat(step string) (lines []record.Line) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, line := range t.within[step] {
+	lines = t.recorded.within(step)
+	for _, line := range lines {
 		t.write(line.Stream, []byte(line.Text))
-		lines = append(lines, *line)
 	}
 	return lines
 }

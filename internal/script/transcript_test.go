@@ -1,6 +1,8 @@
 package script
 
 import (
+	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +15,11 @@ import (
 // printAgain returns the log after one more incarnation, in whose output "|" is a request.
 func printAgain(logged []record.Line, output string, ends bool) []record.Line {
 	t := newTranscript(logged, Options{}, func(lines []record.Line) { logged = append(logged, lines...) })
-	t.follow(logged)
+	var earlier printed
+	for _, line := range logged {
+		earlier.add(line)
+	}
+	t.follow(earlier)
 	for position, text := range strings.Split(output, "|") {
 		t.Print(record.Stdout, "", []byte(text))
 		t.reach(record.Place{Strand: record.MainStrand, Position: position})
@@ -78,5 +84,38 @@ func TestManyStrandsGetNoMoreOutputThanOne(t *testing.T) {
 	}
 	if len(output.partial) > maxUnfinished || logged < maxOutputBytes/2 || logged > maxOutputBytes+3*len(long) {
 		t.Errorf("%d lines are held, and %d bytes are logged", len(output.partial), logged)
+	}
+}
+
+func TestAResumeHoldsFewBytesForEachLoggedLine(t *testing.T) {
+	const lines = 100_000
+	held := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	logged := make([]record.Line, lines)
+	for i := range logged {
+		logged[i] = record.Line{Place: record.Place{Strand: strings.Repeat("/", 20)}, Stream: record.Stdout, Text: fmt.Sprintln(i)}
+	}
+	before, earlier := held(), printed{}
+	for _, line := range logged {
+		earlier.add(line)
+	}
+	output := newTranscript(logged, Options{}, nil)
+	output.follow(earlier)
+	if each := (held() - before) / lines; each > 40 || len(output.repeat("/")) != lines {
+		t.Errorf("it holds %d bytes for each", each)
+	}
+}
+
+func TestASkippedStepShowsItsOwnLinesInOrder(t *testing.T) {
+	var logged []record.Line
+	for i, strand := range []string{"main/f.1/g.0", "main/f.10", "main", "main/f.1", "main/f.1.0", "main/f.1/a.0"} {
+		logged = append(logged, record.Line{Place: record.Place{Strand: strand}, Text: fmt.Sprint(i)})
+	}
+	if got := textOf(newTranscript(logged, Options{}, nil).repeat("main/f.1")); got != "035" {
+		t.Errorf("it shows the lines %s", got)
 	}
 }

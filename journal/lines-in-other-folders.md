@@ -9,7 +9,7 @@ The cache notes the offset, size and checksum of each write, under its *stretch*
 1. At a stretch's first write, a resume reads what the file still has of it. What the user or the script has removed is thus written again.
 2. It holds writes back while they repeat that. Once all of it has come again they are dropped. If they differ, or the stretch ends sooner, they are all added, with a warning. So a doubt can double a line, but not lose one.
 3. If an earlier start got beyond the stretch, times and fractions may differ. The first line of a file may be missing, as a header is written only once.
-4. A step's lines are kept in the cache. If the resume has emptied the file, skipping the step adds them.
+4. A step's lines are kept in the cache, up to 16 MiB for each process. If the resume has emptied the file, skipping the step adds them. Without them, it runs again.
 
 A script that reads the file before it adds to it may add only what is missing, so nothing of that is held back. One that reads any other outer file which the job has changed may have a checkpoint there, so its lines must repeat exactly.
 

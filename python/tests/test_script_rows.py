@@ -25,6 +25,11 @@ SCRIPTS = {
     "begun anew": ("table.write_text('n\\n')\nfor n in range(5): add(n), turn(n)", "n\n" + COUNTED),
     "by steps": ("for n in range(5): reprise.step(add)('x'), add(n), turn(n)", re.sub(r"(\d)", r"x\n\1", COUNTED)),
     "anew, by steps": ("table.write_text('n\\n')\nfor n in range(5): reprise.step(add)(n), turn(n)", "n\n" + COUNTED),
+    "anew, by steps of which nothing is kept": (
+        "from reprise._script.rows import rows; rows._room = 0\n"
+        "table.write_text('n\\n')\nfor n in range(5): reprise.step(add)(n), turn(n)",
+        "n\n" + COUNTED,
+    ),
     "in a step that is cut off": ("reprise.step(lambda: [(add(n), turn(n)) for n in range(5)])()", COUNTED),
     "by a pool": (
         "with ProcessPoolExecutor(2) as it: [(it.submit(add, n).result(), turn(n)) for n in range(5)]",

@@ -69,6 +69,12 @@ def watched() -> Iterator[None]:
                     _unmarked.pop(path, None)
 
 
+def lacking(step: str) -> str:
+    """Names a file to which only the step itself can add its lines again."""
+    path = next((each for each in [*_emptied] if not rows.rows.can_put_back(step, each)), "")
+    return path.encode(errors="replace").decode()
+
+
 def put_back(step: str) -> None:
     """A script that begins its table anew would otherwise lose the rows of the steps that it skips."""
     for path in [*_emptied]:

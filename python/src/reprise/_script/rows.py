@@ -29,6 +29,7 @@ from .versions import unwatched
 # Times, and measures of them, differ in each start.
 _READING = re.compile(rb" *-?\d+\.\d+(e[-+]?\d+)?|\d{4}-\d\d-\d\d|\d\d?:\d\d:\d\d([.,]\d{3,})?|\d{10,}")
 _WROTE, _MOVED, _ENDED, _ANEW = "wrote", "moved", "ended", "anew"
+_MAX_KEPT_BYTES = 16 << 20
 _START = host.digest(host.START).hex()[:8]
 
 may_skip_work: set[str] = set()
@@ -53,6 +54,8 @@ class _Past:
 
     writes: list[_Write] = field(default_factory=list)
     has_ended: bool = False
+    is_met: bool = False
+    """A strand that is entered twice stands for it only once."""
 
 
 def _journal(path: str) -> str:
@@ -110,8 +113,9 @@ class _Stretch:
         self._earlier, self._at, self._header = b"", 0, 0
         self._last: _Write | None = None
         self._ignores_readings = False
-        if not past or reader is None:
+        if not past or past.is_met or reader is None:
             return
+        past.is_met = True
         found = {each: data for each in past.writes if (data := each.read(reader)) is not None}
         if not found or path in may_skip_work:
             self._begin_anew(warns=bool(found))
@@ -167,7 +171,7 @@ class _Rows(PerProcess):
         self._files: weakref.WeakSet[Any] = weakref.WeakSet()
         self._pasts: dict[str, dict[str, _Past]] = {}
         self._sorted: dict[str, list[str]] = {}
-        self._is_over = False
+        self._is_over, self._room = False, _MAX_KEPT_BYTES
         self.steps: list[None] = []
         """Has an item for each that is running."""
         super().__init__()
@@ -216,18 +220,25 @@ class _Rows(PerProcess):
                 own[path] = _Stretch(path, key, self._past(path).get(key), reader)
             if due := own[path].due(data, reader):
                 # The note comes first, since a resume checks it against the file.
-                text = due.decode("latin-1") if self.steps else ""
+                text = due.decode("latin-1") if self.steps and len(due) <= self._room else ""
+                self._room -= len(text)
                 meant = _Write(os.fstat(descriptor).st_size, len(due), crc32(due), text)
                 _note(path, own[path].key, _WROTE, *meant)
                 if (done := _write(descriptor, due)._replace(text=text)) != meant:
                     _note(path, own[path].key, _MOVED, *done)
         return len(data)
 
+    def _within(self, step: str, path: str) -> dict[str, _Past]:
+        keys = self._sorted.get(path) or self._sorted.setdefault(path, sorted(self._past(path)))
+        near = keys[bisect(keys, step + " ") : bisect(keys, step + "0")]  # A space and a slash sort before that.
+        return {key: self._past(path)[key] for key in near if key[len(step)] in " /"}
+
+    def can_put_back(self, step: str, path: str) -> bool:
+        return all(write.text for past in self._within(step, path).values() for write in past.writes)
+
     def put_back(self, step: str, path: str) -> None:
         """Adds a skipped step's lines to a file that this start has emptied."""
-        keys = self._sorted.get(path) or self._sorted.setdefault(path, sorted(self._past(path)))
-        within = keys[bisect(keys, step + " ") : bisect(keys, step + "0")]  # A space and a slash sort before that.
-        own = {key: self._past(path)[key] for key in within if key[len(step)] in " /"}
+        own = self._within(step, path)
         with unwatched():
             for key in own:
                 _note(path, key, _ANEW)

@@ -484,7 +484,10 @@ def test_nor_does_a_program_add_a_row_twice_in_another_folder(scripts):
     assert (scripts.notes / "rows").read_text() == "1\n", "the row is there twice"
 
 
-@pytest.mark.parametrize("probe", ["os.path.exists(home + '/done')", "'done' in os.listdir(home)"])
+@pytest.mark.parametrize(
+    "probe",
+    ["os.path.exists(home + '/done')", "'done' in os.listdir(home)", "__import__('subprocess').call('ls', cwd=home)"],
+)
 def test_without_mounts_a_resume_does_not_see_the_crashs_files_by_a_whole_path(scripts, tmp_path, probe):
     scripts._environment = without_mounts(scripts._environment, tmp_path)
     source = f"home = {str(scripts.folder)!r}; print({probe}); open('done', 'w'); client.devices(), crash()"

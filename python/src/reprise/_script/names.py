@@ -21,7 +21,7 @@ from typing import Any
 
 from . import contents, host
 from .hooks import wrap
-from .inputs import EVENTS, changed_by, command_of, note_outputs
+from .inputs import EVENTS, changed_by, command_of, folder_of, note_outputs
 from .versions import looking, unwatched
 
 CHANGES, MENTIONS, MOVES, SETS_MODE = "+", "?", "-", "%"
@@ -138,7 +138,11 @@ def _note(event: str, args: tuple[Any, ...]) -> None:
 def _bar(event: str, args: tuple[Any, ...]) -> None:
     changed = changed_by(event, args)
     read = [os.fsdecode(args[0])] if event == "open" and isinstance(args[0], str | bytes | os.PathLike) else []
-    _bar_paths(changed or read or command_of(event, args), None if changed else _look)
+    folder = folder_of(event, args)
+    given = [str(Path(folder, each)) for each in command_of(event, args)]
+    _bar_paths(changed or read or given, None if changed else _look)
+    if folder:  # A program may read whatever lies there.
+        _bar_paths([folder], _contents)
 
 
 def _probe(look: Callable[[str], object], probe: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
@@ -153,8 +157,18 @@ def _probe(look: Callable[[str], object], probe: Callable[..., Any], /, *args: A
 
 def _list(folder: str) -> object:
     with suppress(OSError):
-        return {each for each in os.listdir(folder) if each != "__pycache__" and "reprise-job-" not in each}  # noqa: PTH208
+        return {each for each in os.listdir(folder) if _is_listed(each)}  # noqa: PTH208
     return None
+
+
+def _contents(folder: str) -> object:
+    with suppress(OSError):
+        return {each: _look(f"{folder}/{each}") for each in os.listdir(folder) if _is_listed(each)}  # noqa: PTH208
+    return None
+
+
+def _is_listed(name: str) -> bool:
+    return name != "__pycache__" and "reprise-job-" not in name
 
 
 def _bar_paths(paths: list[str], look: Callable[[str], object] | None) -> None:

@@ -321,6 +321,7 @@ A move gives the second a wrong answer, so [both wait](sessions-keep-their-devic
 
 In one run, a script starts a program that works out a file's name and reads it. In the other, the program reads nothing, and the user's editor reads that file meanwhile.
 To an unprivileged listener, `inotify` and times of access never say who read, and `fanotify` says only "not you". The first must be named, and the second must not put a private file's name into a record that may be shared.
+So the job only says that a program [may have read some](bugs/a-programs-unrecorded-file-went-unmentioned.md) in the script's folders, without their names.
 The proof covers watching. Tracing or filtering every call would tell, and [changes how the script runs](kept-files.md#seeing-what-is-read). It also covers a folder that nothing points to, since only root may watch a whole file system.
 
 ## A removed file and a missing one

@@ -31,6 +31,8 @@ const (
 	opHelped   = "helped"
 	opReads    = "reads"
 	opFolder   = "folder"
+	opSystemV  = "sysv"
+	opProgram  = "program"
 	opGiven    = "given"
 	opFile     = "file"
 	opPrompt   = "prompt"

@@ -28,6 +28,26 @@ func (n *notices) unrecorded(name string) bool {
 	return len(n.Unrecorded) < record.MaxNoticed
 }
 
+// named returns the files that unrecorded has named.
+func (n *notices) named() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.Unrecorded)
+}
+
+// unnamed says that a program may have read others, unless that is known. It reports whether it did.
+func (n *notices) unnamed() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.HasUnnamed || len(n.Unrecorded) >= record.MaxNoticed {
+		return false
+	}
+	n.HasUnnamed = true
+	n.say(record.UnnamedWarning)
+	n.link.post(logged(record.NoticesName, n.Notices))
+	return true
+}
+
 // awaits says why the script cannot start yet, or with "", that it waits no longer. A helper has no notices.
 func (n *notices) awaits(why string) {
 	if n == nil {

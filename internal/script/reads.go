@@ -7,7 +7,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/reprise-grid/reprise/internal/script/notebook"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -24,6 +27,10 @@ type watching struct {
 	*readWatcher
 	// beyond has the paths outside its folders with which the script's words begin.
 	beyond []string
+	// began is when the start did. unnamed is set once its script has started a program.
+	began   time.Time
+	once    sync.Once
+	unnamed *folderWatcher
 }
 
 var (
@@ -85,7 +92,7 @@ func (h *host) watchSpelledOut(m *record.Manifest, at site) (end func()) {
 	if h.inputs == nil {
 		return func() {}
 	}
-	h.watching = &watching{readWatcher: newReadWatcher(func(name string) { h.notices.unrecorded(name) })}
+	h.watching = &watching{began: time.Now(), readWatcher: newReadWatcher(func(name string) { h.notices.unrecorded(name) })}
 	for _, word := range wordsOf(m, at.folder) {
 		for _, folder := range []string{at.working, at.folder} {
 			name := filepath.Clean(strings.TrimPrefix(word, folder+"/"))
@@ -101,7 +108,63 @@ func (h *host) watchSpelledOut(m *record.Manifest, at site) (end func()) {
 			}
 		}
 	}
-	return h.watching.end
+	return func() {
+		h.watching.end()
+		h.watching.once.Do(func() {})
+		if read := h.watching.unnamed.end(); len(read) > 0 {
+			h.tellOfUnnamed(read, at)
+		}
+	}
+}
+
+// watchPrograms sees what is read in the script's folders from now on. It cannot see by whom.
+func (h *host) watchPrograms() {
+	if h.watching == nil || h.workspace == nil {
+		return
+	}
+	h.watching.once.Do(func() {
+		folders := h.workspace.WithUnrecorded()
+		for i, folder := range folders {
+			folders[i] = h.outside(folder)
+		}
+		h.watching.unnamed = watchFolders(folders[:min(len(folders), maxWatched)])
+	})
+}
+
+// tellOfUnnamed warns of unrecorded files that a program may have read. The user may have read them herself, so only she learns their names.
+func (h *host) tellOfUnnamed(read []string, at site) {
+	named := map[string]bool{}
+	homes := []string{h.outside(resolvedPath(at.working)), h.outside(resolvedPath(at.folder))}
+	for _, name := range h.notices.named() {
+		for _, home := range homes {
+			named[resolvedPath(filepath.Join(home, name))] = true
+		}
+	}
+	var names []string
+	for _, path := range read {
+		home := slices.IndexFunc(homes, func(home string) bool { return isWithin(path, home) })
+		if home < 0 || named[path] || filepath.Ext(path) == ".py" || h.inputs.isAlias(path) || !isUnchangedSince(path, h.watching.began) {
+			continue
+		}
+		if name := path[len(homes[home]):]; !strings.Contains(name, "/.") && !h.inputs.has(name[1:]) {
+			names = append(names, name[1:])
+		}
+	}
+	if len(names) > 0 && h.notices.unnamed() {
+		h.options.note("Those files are %q. Their names stay out of the record.", names[:min(len(names), record.MaxNoticed)])
+	}
+}
+
+func resolvedPath(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
+}
+
+func isUnchangedSince(path string, then time.Time) bool {
+	var it unix.Stat_t
+	return unix.Lstat(path, &it) == nil && it.Mode&unix.S_IFMT == unix.S_IFREG && it.Ctim.Nano() < then.UnixNano()
 }
 
 // reach notes the folder that a word names, or else the one in which it would lie, as "../data/run{n}.h5" would.

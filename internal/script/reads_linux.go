@@ -1,7 +1,11 @@
 package script
 
 import (
+	"bytes"
 	"encoding/binary"
+	"maps"
+	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -71,4 +75,61 @@ func (w *readWatcher) end() {
 	close(w.ended)
 	w.mu.Unlock()
 	w.watching.Wait()
+}
+
+// maxRead bounds the paths that a folderWatcher holds.
+const maxRead = 100_000
+
+// folderWatcher gathers the files in some folders that any program reads.
+type folderWatcher struct {
+	ended    chan struct{}
+	watching sync.WaitGroup
+	read     map[string]bool
+}
+
+func watchFolders(folders []string) *folderWatcher {
+	if len(folders) == 0 {
+		return nil
+	}
+	events, err := syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	paths := map[uint32]string{}
+	for _, folder := range folders {
+		if watch, err := syscall.InotifyAddWatch(events, folder, syscall.IN_ACCESS); err == nil {
+			paths[uint32(watch)] = folder
+		}
+	}
+	w := &folderWatcher{ended: make(chan struct{}), read: map[string]bool{}}
+	w.watching.Go(func() {
+		defer syscall.Close(events)
+		// One read takes a full queue, so a program that reads without pause cannot keep this busy.
+		buffer := make([]byte, 1<<20)
+		for ticks, isLast := time.Tick(beat/10), false; !isLast; {
+			select {
+			case <-ticks:
+			case <-w.ended:
+				isLast = true
+			}
+			n, _ := syscall.Read(events, buffer) // It may have none.
+			for rest := buffer[:max(n, 0)]; len(rest) > 0 && len(w.read) < maxRead; {
+				end := syscall.SizeofInotifyEvent + binary.NativeEndian.Uint32(rest[12:])
+				if name := bytes.TrimRight(rest[syscall.SizeofInotifyEvent:end], "\x00"); len(name) > 0 {
+					w.read[filepath.Join(paths[binary.NativeEndian.Uint32(rest)], string(name))] = true
+				}
+				rest = rest[end:]
+			}
+		}
+	})
+	return w
+}
+
+func (w *folderWatcher) end() []string {
+	if w == nil {
+		return nil
+	}
+	close(w.ended)
+	w.watching.Wait()
+	return slices.Sorted(maps.Keys(w.read))
 }

@@ -9,3 +9,9 @@ func newReadWatcher(func(string)) *readWatcher { return nil }
 func (*readWatcher) add(_, _ string) {}
 
 func (*readWatcher) end() {}
+
+type folderWatcher struct{}
+
+func watchFolders([]string) *folderWatcher { return nil }
+
+func (*folderWatcher) end() []string { return nil }

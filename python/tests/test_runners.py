@@ -52,6 +52,16 @@ os.posix_fallocate(ctypes.CDLL(None).memfd_create(b"x", 0), 0, 200 << 20)
 time.sleep(30)
 """
 
+DETACHED = """
+import ctypes, time
+libc = ctypes.CDLL(None)
+libc.shmat.restype = ctypes.c_void_p
+for _ in range(20):
+    ctypes.memset(at := libc.shmat(libc.shmget(0, 10 << 20, 0o600), None, 0), 1, 10 << 20)
+    libc.shmdt(ctypes.c_void_p(at))
+time.sleep(30)
+"""
+
 PIPING = """
 import fcntl, os, time
 for _ in range(40):
@@ -217,6 +227,7 @@ for method, request in [
         (WRITING, {"memory": 150}, "memory limit"),
         pytest.param(HIDING, {"memory": 150}, "memory limit", id="hiding"),
         pytest.param(UNMAPPED, {"memory": 150}, "memory limit", id="unmapped"),
+        pytest.param(DETACHED, {"memory": 150}, "memory limit", id="detached"),
         pytest.param(PIPING, {"memory": 55}, "memory limit", id="piping"),
         pytest.param(SENDING, {"memory": 55}, "memory limit", id="sending"),
         pytest.param(NEARLY_FULL + EMITTING, {"memory": 55}, "memory limit", id="emitting"),

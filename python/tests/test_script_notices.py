@@ -64,6 +64,16 @@ def test_a_data_file_outside_the_folders_is_named_and_a_packages_is_not(client, 
     assert f'read "{tmp_path}/data/run1", which' in warning
 
 
+@pytest.mark.parametrize("recorded", [False, True])
+def test_a_file_that_a_program_finds_by_itself_is_named_only_to_the_user(client, scripts, recorded):
+    for name, text in ("INCAR", "1"), ("unread", "1"), ("solve", "cat INCAR > made; cat made"):
+        (scripts.folder / name).write_text(text)
+    run = scripts.run("os.system('sh solve')", "--input=solve", *["--input=INCAR"] * recorded)
+    warnings = confirmed(client.job(run.job)).warnings
+    assert ["may have read files" in each and "INCAR" not in each for each in warnings] == [True] * (not recorded)
+    assert ('["INCAR"]' in run.stderr) != recorded
+
+
 def test_what_the_user_reads_beside_a_script_is_not_named(client, scripts):
     (scripts.folder / "diary").write_text("1")
     source = "import time\n(notes / 'began').touch()\nwhile not (notes / 'go').exists(): time.sleep(0.05)"

@@ -46,7 +46,7 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		if held := pace.hold(last); held || !stopped {
 			stoppedFor = 0
 		}
-		files, left := s.scratchKilobytes(all)+descriptorsKilobytes(all), s.MemoryMiB<<10-(asked.bytes.Load()+s.recordBytes())>>10
+		files, left := s.scratchKilobytes(all)+descriptorsKilobytes(all)+s.SystemV.kilobytes(), s.MemoryMiB<<10-(asked.bytes.Load()+s.recordBytes())>>10
 		if resident += files; resident > left {
 			// This is slower to read, but counts a page once however many processes share it, and none that the kernel can read again from a file.
 			resident, _ = kilobytes(all, "smaps_rollup", "Pss_Anon:")

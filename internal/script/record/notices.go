@@ -18,6 +18,8 @@ const MaxNoticed = 20
 type Notices struct {
 	// Unrecorded names the files in its folders that it read, and that the record lacks. There may be more if the list is full.
 	Unrecorded []string `json:"unrecorded,omitempty"`
+	// HasUnnamed says that something read other such files after the script had started a program.
+	HasUnnamed bool `json:"has_unnamed,omitempty"`
 	// Unkept has files that it left on a runner, and that are no outputs. UnkeptOmitted counts the others.
 	Unkept        []Unkept `json:"unkept,omitempty"`
 	UnkeptOmitted int      `json:"unkept_omitted,omitempty"`
@@ -42,6 +44,10 @@ func (u Unkept) String() string {
 	return fmt.Sprintf("its runner did not keep %.300q: %.300s", u.Name, u.Why)
 }
 
+// UnnamedWarning is that of HasUnnamed.
+const UnnamedWarning = "a program that the script started may have read files in its folders that the record lacks, so a rerun may fail or differ; " +
+	"to record a file that is no secret, give it with --input"
+
 // UnrecordedWarning tells of files that the record lacks.
 func UnrecordedWarning(names ...string) string {
 	var quoted []string
@@ -62,6 +68,9 @@ func (n *Notices) Warnings() (warnings []string) {
 	}
 	if len(n.Unrecorded) > 0 {
 		warnings = append(warnings, UnrecordedWarning(n.Unrecorded...))
+	}
+	if n.HasUnnamed {
+		warnings = append(warnings, UnnamedWarning)
 	}
 	for _, each := range n.Unkept[:min(len(n.Unkept), MaxNoticed)] {
 		warnings = append(warnings, each.String())

@@ -8,6 +8,7 @@ import stat
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import cache
 from itertools import islice
 from pathlib import Path
 from types import ModuleType
@@ -110,6 +111,11 @@ def _gives(words: list[str], folder: str) -> None:
                         host.tell("reads", name=path, body=names)
 
 
+@cache
+def _tell_of_programs() -> None:
+    host.tell("program")
+
+
 def _watch(folder: str) -> None:
     if not _own.has(folder) and not _SYSTEMS.match(folder + "/") and host.is_own(folder + "/"):
         _own.watch(folder)
@@ -150,6 +156,7 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
         if event == "open":
             _opens(_whole(args[0]), args[2])
         elif event in _STARTS:
+            _tell_of_programs()
             _gives(command_of(event, args), folder_of(event, args))
         elif event in _LISTS:
             if sys._getframe(1).f_globals.get("__name__") != "importlib._bootstrap_external":

@@ -47,8 +47,11 @@ def files() -> str:
 
 
 def pass_folder() -> None:
-    """Lets the host keep the working folder's files, however the script ends."""
+    """Lets the host keep the working folder's files, however the script ends, and count its System V memory."""
     if host.SETTING["isolated"]:
         folder = os.open(".", os.O_RDONLY)
         host.tell("folder", cast(IO[bytes], SimpleNamespace(fileno=lambda: folder)))
         os.close(folder)
+        for name in "shm", "msg", "sem":
+            with suppress(FileNotFoundError), Path("/proc/sysvipc", name).open("rb") as table:
+                host.tell("sysv", table)

@@ -61,7 +61,7 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 	status.Run, status.FilesOwed, status.FilesAwaitedBy = h.journal.Run(), uint32(h.files.Owed()), h.files.AwaitedBy()
 	status.Replicas = make([]*reprisev1.LocalReplica, len(lanes))
 	var now model.Time
-	if api := h.api.Load(); api != nil {
+	if api := h.api.Load(); api != nil && api.Current() {
 		now = api.Time()
 	}
 	var asking sync.WaitGroup

@@ -249,8 +249,9 @@ func TestALaneLagsUntilASegmentOrATailHasItsEntries(t *testing.T) {
 		}
 		close(slow)
 		time.Sleep(time.Second)
-		if lag, known := l.Lag(now); !known || lag != 0 {
-			t.Errorf("with one, it reports %v, %t", lag, known)
+		// The lane's lag is the least that is reported, so a replica that is cut off would hide the others'.
+		if lag, known := l.Lag(now); known {
+			t.Errorf("with one, it reports %v", lag)
 		}
 	})
 }

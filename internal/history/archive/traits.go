@@ -40,10 +40,13 @@ func (a *Archiver) tryConditions(ctx context.Context) {
 	}
 }
 
-// Versioned reports whether the store is known to keep what is deleted. It asks of an old object and of a recent one, since that can be turned on and off.
+// Versioned reports whether the store is known to keep what is deleted.
+// The nodes may lack the right to ask the bucket, so it also asks of an old object and of a recent one.
 func (a *Archive) Versioned(ctx context.Context) bool {
 	if a.IsFolder() {
 		return false
+	} else if versioned, _ := store.HasHadVersions(ctx, a.store); versioned {
+		return true
 	}
 	record, _ := a.lastRecord(ctx) // The other may still tell.
 	for _, key := range []string{ownerKey, a.horizonKey(record), a.key(endPrefix + "0")} {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -188,6 +189,20 @@ func TestABucketThatIgnoresConditionsOrKeepsVersionsIsKnown(t *testing.T) {
 		}
 		if versioned, err := Versioned(t.Context(), s, "key"); versioned != odd || err != nil {
 			t.Errorf("versions are kept: %t; got %t, %v", odd, versioned, err)
+		}
+	}
+}
+
+func TestABucketWhoseVersionsAreSuspendedStillKeepsThem(t *testing.T) {
+	for status, want := range map[string]bool{"": false, "<Status>Enabled</Status>": true, "<Status>Suspended</Status>": true} {
+		s := served(t, func(w http.ResponseWriter, r *http.Request) {
+			if strings.Trim(r.URL.Path, "/") != "journal" || !r.URL.Query().Has("versioning") {
+				t.Errorf("it asks for %s", r.URL)
+			}
+			fmt.Fprint(w, "<VersioningConfiguration>", status, "</VersioningConfiguration>")
+		})
+		if versioned, err := HasHadVersions(t.Context(), s); versioned != want || err != nil {
+			t.Errorf("with %q: %t, %v", status, versioned, err)
 		}
 	}
 }

@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"net/url"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"gocloud.dev/blob"
 )
 
@@ -27,6 +29,23 @@ func CheckConditions(ctx context.Context, s Store) error {
 		}
 	}
 	return ErrUnconditional
+}
+
+// HasHadVersions reports whether a bucket says that it keeps versions, or has done so. Suspending them deletes none.
+func HasHadVersions(ctx context.Context, s Store) (versioned bool, err error) {
+	if b, isBucket := s.(*bucket); isBucket {
+		err = b.use(ctx, "", func(opened *blob.Bucket) error {
+			var client *s3.Client
+			location, err := url.Parse(b.url)
+			if err != nil || !opened.As(&client) {
+				return err
+			}
+			state, err := client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &location.Host})
+			versioned = err == nil && (state.Status == types.BucketVersioningStatusEnabled || state.Status == types.BucketVersioningStatusSuspended)
+			return err
+		})
+	}
+	return versioned, err
 }
 
 // Versioned reports whether a bucket would keep an object's bytes after its deletion. That takes no other right than reading it.

@@ -35,9 +35,10 @@ A tail includes entries that are not known to be committed. A follower learns of
 every stamp of a crossing from a tail's epochs is checked by running its sender, and not only those of the last epoch.
 
 If every replica of the lane went down at once, there is no tail. The restore then **remakes** the lost epochs through the last settled one: markers and decisions from the grid, and digests from the cells, run with no input.
-They count only as far as they give the saved hashes, and their crossings balance. That covers a lane that is empty, idle, or driven by timers.
+They count only as far as they give the saved hashes, and their crossings balance. Stamps run ahead of the hashes, so the markers go on through the last epoch that a stamp names, and those stamps are checked as a tail's are.
+That covers a lane that is empty, idle, or driven by timers.
 
-If the lanes that fit lack the last verified epoch's hash, the restore [takes an earlier one](bugs/a-longer-archive-restored-less.md).
+If the lanes that fit lack the last verified epoch's hash, or must be cut before a checkpoint that they start from, the restore [takes an earlier epoch](bugs/a-checkpoint-within-a-stall-voided-its-backup.md).
 
 Any other restore takes the old path. One path for all would lose a few epochs less, and would put every restore through the new code.
 
@@ -62,7 +63,7 @@ In the last run the ring went on, and all 19,358 epochs replayed.
 ## What is still lost
 
 If a stalled lane took an input in its last seconds that no running replica holds, the hashes and stamps after it rest on something that is gone. Lane 0 is cut there, and so every lane is. That needs all its replicas down at once, or only lagging ones left.
-A recovery from the nodes' disks has the same limit. The restore prints where each lane ends, and how much more the archive has. With calls between two lanes, and all replicas of one killed 40 s before the site,
+A recovery from the nodes' disks has the same limit. If that gives up inputs, and over 10 s of the archive, the restore needs `--partial`. It prints where each lane ends, and how much more the archive has. With calls between two lanes, and all replicas of one killed 40 s before the site,
 the sound lane lost 646 of 768 acknowledged messages.
 
 We looked for a way round, and built none:
@@ -83,5 +84,9 @@ The first node needs room for all lanes from their checkpoints, and runs the sen
 ## Tests
 
 `TestAStalledLaneCostsTheOthersNoInput` stalls a busy, an empty and a ticking lane on real nodes. It wants every acknowledged message back, a ring that loses and repeats no hop, a job with a window terminated, balanced crossings and a clean replay.
+
+`TestEachCopyOfAnArchiveRestoresTheLanesBesideAStall` films a simulated cluster, with real checkpoints and calls between lanes, while a lane stalls and returns. It plays the film to real archivers in simulated time, and restores every
+state that their archive passes through. No sound lane may lose over 10 s, and no copy may give over 4 s less than an earlier one. `-first-stall` and `-stalls` choose the seeds.
+It does not start the restored cluster, and draws no switch, outage of the store or earlier restore.
 
 The lineages' generator reaches this code in a few seeds of a thousand. Its checkpoints are noise, so there the remaking logs that it fails.

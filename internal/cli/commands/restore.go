@@ -60,7 +60,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
 	// Restores an archive that lacks segments, or whose lanes end over three minutes apart. Off, as history would be
 	// dropped: set it once you know that nothing more can be found. Gain not measured (journal/bugs/missing-receipt-cut-the-archive.md).
-	flags.BoolVar(&r.partial, "partial", false, "if the archive lacks segments or files, save all that is left, and say what is gone")
+	flags.BoolVar(&r.partial, "partial", false, "if the archive lacks segments, files or the end of a lane, save all that is left, and say what is gone")
 	// Saves the time and the room of a copy. Off, as the old cluster may delete what the new one reads: set it when that is gone for good. Gain not measured (journal/horizon.md).
 	flags.BoolVar(&r.noCopy, "no-copy", false, "go on reading the old archive, in place of copying its history to the new one")
 	// Frees the old archive at once. Off, as a long history then keeps the cluster down for hours: set it when the old one is about to go. Gain not measured (journal/restore-keeps-the-calendar.md).

@@ -57,6 +57,15 @@ func TestARestoreBesideAStallKeepsTheHashThatItNames(t *testing.T) {
 	playAsFound(t, 2701092201928, 6)
 }
 
+// The control lane goes on after a leap of the clock, and the hash of the last verified epoch lies among entries that are cut.
+func TestARestoreThatLeavesVerifiedEpochsUnhashedKeepsTheirInputs(t *testing.T) {
+	for _, seed := range []uint64{2701101803097, 2701101803470, 2701101805794} {
+		if summary := Run(t.Context(), seed, nil); len(summary.Violations) > 0 {
+			t.Error(summary.Violations)
+		}
+	}
+}
+
 func TestASeedRepeats(t *testing.T) {
 	tier.Long(t)
 	// Stores in memory are numbered across runs, so an object that names one differs.

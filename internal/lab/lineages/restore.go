@@ -33,7 +33,7 @@ func (w *world) restore() {
 		return
 	}
 	ends := func(l archive.Lineage) bool {
-		return l.Hash == end.Hash && l.Epoch == end.Epoch && (named == "" || l.ID == named)
+		return (l.Hash == end.Hash && l.Epoch == end.Epoch || w.leavesUnverified(end, l)) && (named == "" || l.ID == named)
 	}
 	w.expect(slices.ContainsFunc(archived, ends), Named, "a restore of %q ends at epoch %d, and the archive has %v", named, end.Epoch, archived)
 
@@ -52,7 +52,9 @@ func (w *world) restore() {
 		return false, nil
 	})
 	w.serve(stray, func(saved, whole model.Hash) {
-		w.expect(saved == end.Hash, Named, "the restored log does not end as the restore said, at epoch %d", end.Epoch)
+		w.expect(saved == end.Hash || end.Unverified != nil && w.truth.leadsTo(end.Hash, saved), Named, "the restored log does not end as the restore said, at epoch %d", end.Epoch)
+		derived := func(l archive.Lineage) bool { return ends(l) && w.truth.leadsTo(l.Hash, whole) }
+		w.expect(slices.ContainsFunc(archived, derived), Named, "the restored inputs do not give the archive's last hash again, after epoch %d", end.Epoch)
 		w.checkGoesOnFrom(named, saved, whole, archived)
 	})
 	left := old
@@ -62,6 +64,11 @@ func (w *world) restore() {
 	for _, l := range w.survey(left) {
 		w.audit(left, l)
 	}
+}
+
+// leavesUnverified reports whether a restore is verified through an earlier epoch of a lineage, and says that it goes on from there. A hash may have been saved among entries that are cut.
+func (w *world) leavesUnverified(end restore.End, l archive.Lineage) bool {
+	return end.Unverified != nil && end.Epoch < l.Epoch && w.truth.leadsTo(end.Hash, l.Hash)
 }
 
 func (w *world) restoreAll(options restore.Options) (fresh *site, end restore.End, err error) {

@@ -1,7 +1,9 @@
 package restore
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -21,12 +23,12 @@ type LaneEnd struct {
 	Time  time.Time   `json:"time,omitzero"`
 }
 
-func unverifiedIn(plan *historypb.RecoveryPlan) *Unverified {
-	if len(plan.Overhangs) == 0 {
+func unverifiedIn(overhangs []*historypb.Overhang) *Unverified {
+	if len(overhangs) == 0 {
 		return nil
 	}
-	u := &Unverified{Lanes: make([]LaneEnd, len(plan.Overhangs))}
-	for lane, overhang := range plan.Overhangs {
+	u := &Unverified{Lanes: make([]LaneEnd, len(overhangs))}
+	for lane, overhang := range overhangs {
 		if last := overhang.Last; last.Epoch > 0 {
 			u.Lanes[lane] = LaneEnd{model.Epoch(last.Epoch), time.Unix(0, last.Time)}
 		}
@@ -77,13 +79,44 @@ func givenUp(cut archive.Cut, end End) *GivenUp {
 	return &GivenUp{lanes}
 }
 
+// checkKeepsInputs returns an archive.ErrPartial if what is given up of those lanes holds an input.
+func (s *source) checkKeepsInputs(ctx context.Context, g *GivenUp, overhangs []*historypb.Overhang) error {
+	if g == nil {
+		return nil
+	}
+	for _, end := range g.Lanes {
+		plan := s.lane(end.Lane)
+		kept := plan.cut
+		if len(overhangs) > 0 {
+			kept = overhangs[end.Lane].Last.Index
+		}
+		err := s.eachArchived(ctx, plan, kept, math.MaxUint64, func(_ uint64, entry []byte) error {
+			for in := range model.Inputs(entry) {
+				if in.Kind == model.KindClient || in.Kind == model.KindResults || in.Kind == model.KindControl {
+					return fmt.Errorf("archive %s %w. %s. If a replica of the stalled lane is left, start it, so that it archives its last entries. "+
+						"To give up the later acknowledged inputs, add --partial", s.Archive().Location(), archive.ErrPartial, g.cause())
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (g *GivenUp) String() string {
 	if g == nil {
 		return ""
 	}
+	return fmt.Sprintf("Acknowledged inputs may be lost. %s, so that is given up.\n", g.cause())
+}
+
+func (g *GivenUp) cause() string {
 	var ends []string
 	for _, end := range g.Lanes {
 		ends = append(ends, fmt.Sprintf("lane %d through %s", end.Lane, end.Time.Format(time.RFC3339)))
 	}
-	return fmt.Sprintf("Acknowledged inputs may be lost. The archive has %s, but that is given up, as it rests on entries of a stalled lane that never reached it.\n", strings.Join(ends, ", and "))
+	return fmt.Sprintf("The archive has %s, which rests on entries of a stalled lane that never reached it", strings.Join(ends, ", and "))
 }

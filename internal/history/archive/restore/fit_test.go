@@ -149,18 +149,26 @@ func TestLanesThatFitOnlyWithoutTheLastHashAreVerifiedThroughAnEarlierEpoch(t *t
 	hashes := func(from uint64, count int) model.Input {
 		return model.Input{Kind: model.KindHashes, Body: model.Marshal(&journalpb.Hashes{FromEpoch: from, Hashes: make([]byte, 32*count)})}
 	}
-	for stall, want := range map[time.Duration]error{time.Minute: endsEarlier(1), time.Millisecond: errNoFit} {
+	for stall, want := range map[time.Duration]bool{time.Minute: true, time.Millisecond: false} {
 		late := model.Seal{Epoch: 4, Time: model.Time(stall), Lanes: 2, Semantics: 2}.Input(model.KindSeal)
 		log := logOf(t, [][]model.Input{
 			{seal(1, 0), seal(2, 0), hashes(1, 1), seal(3, 0), late, hashes(2, 2)},
 			{seal(1, 0), seal(2, 0), seal(3, 0), late, digests(3)},
 			{seal(1, 0), seal(2, 0), seal(3, 0), digests(2)},
 		}, []uint64{6, 5, 4})
-		ends, err := fit(t.Context(), &journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}, {}}}, 0, oneLog{log})
+		topology := &journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}, {}}}
+		ends, err := fit(t.Context(), topology, 0, oneLog{log})
 		check(t, err)
-		tried := &trial{log: log, source: &source{Archived: &keeper.Archived{End: 2}, lanes: []lanePlan{{id: 0, cut: 4}, {id: 1, cut: 3}, {id: 2, cut: 3}}}}
-		if err := tried.checkEnd(ends); !errors.Is(err, want) {
-			t.Errorf("after a stall of %v: %v, want %v", stall, err, want)
+		tried := &trial{log: log, source: &source{Archived: &keeper.Archived{End: 2}, lanes: []lanePlan{{id: 0}, {id: 1}, {id: 2}}}}
+		if err := tried.checkEnd(ends); !errors.Is(err, endsEarlier(1)) {
+			t.Errorf("after a stall of %v: %v", stall, err)
+		}
+		var overhangs []*historypb.Overhang
+		for _, end := range ends {
+			overhangs = append(overhangs, &historypb.Overhang{Last: &historypb.Position{Time: end.Times[len(end.Times)-1]}})
+		}
+		if got := gains(topology, model.Seal{Epoch: 3, Time: 3}, overhangs); got != want {
+			t.Errorf("after a stall of %v, going on unverified is worth it: %v", stall, got)
 		}
 		if tried.End = 1; tried.checkEnd(ends) != nil {
 			t.Errorf("through epoch 1: %v", tried.checkEnd(ends))

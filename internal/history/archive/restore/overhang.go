@@ -12,6 +12,7 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
@@ -40,12 +41,7 @@ func (s *source) copyLane(ctx context.Context, w *laneWriter, plan lanePlan, ove
 		}
 		return w.add(entry)
 	}
-	if plan.index != nil {
-		err = plan.index.EachEntryAhead(ctx, plan.base+1, min(last, plan.index.Status().Position.Index)+1, kept.Width(), add)
-	} else {
-		err = kept.EachEntry(ctx, plan.id, s.segments(plan.id), add)
-	}
-	if err == nil && overhang.Tail != nil {
+	if err = s.eachArchived(ctx, plan, plan.base, last, add); err == nil && overhang.Tail != nil {
 		err = kept.Tail(ctx, plan.id, s.segments(plan.id), overhang.Tail, add)
 	}
 	for _, entry := range overhang.Remade {
@@ -54,6 +50,19 @@ func (s *source) copyLane(ctx context.Context, w *laneWriter, plan lanePlan, ove
 		}
 	}
 	return err
+}
+
+// eachArchived visits the entries of a lane's segments after one index, through another.
+func (s *source) eachArchived(ctx context.Context, plan lanePlan, after, through uint64, visit func(index uint64, entry []byte) error) error {
+	if plan.index != nil {
+		return plan.index.EachEntryAhead(ctx, after+1, min(through, plan.index.Status().Position.Index)+1, s.Archive().Width(), visit)
+	}
+	return s.Archive().EachEntry(ctx, plan.id, s.segments(plan.id), func(index uint64, entry []byte) error {
+		if index <= after || index > through {
+			return nil
+		}
+		return visit(index, entry)
+	})
 }
 
 func (s *source) segments(lane model.LaneID) uint64 {
@@ -69,15 +78,8 @@ func (s *source) overhangs(ctx context.Context, partial bool, log *slog.Logger) 
 	if !s.Cut.Overhangs {
 		return nil, nil
 	}
-	overhangs, err := s.try(ctx, partial, log)
-	for earlier, found := errors.AsType[endsEarlier](err); found; earlier, found = errors.AsType[endsEarlier](err) {
-		if err = s.endWith(ctx, model.Epoch(earlier)); archive.IsLoss(err) || errors.Is(err, history.ErrExpired) {
-			err = errNoFit
-		} else if err == nil {
-			overhangs, err = s.try(ctx, partial, log)
-		}
-	}
-	if errors.Is(err, errNoFit) || errors.Is(err, errLetGo) || partial && archive.IsLoss(err) {
+	overhangs, err := s.longest(ctx, partial, log)
+	if errors.Is(err, errNoFit) || partial && archive.IsLoss(err) {
 		overhangs, err = nil, s.endWith(ctx, s.Cut.Epoch)
 	}
 	if err != nil {
@@ -92,6 +94,50 @@ func (s *source) overhangs(ctx context.Context, partial bool, log *slog.Logger) 
 		return nil, err
 	}
 	return s.overhangs(ctx, partial, log)
+}
+
+// longest fits the lanes together, from an earlier end if they need that. It returns errNoFit if a cut at the last verified epoch is as good.
+func (s *source) longest(ctx context.Context, partial bool, log *slog.Logger) ([]*historypb.Overhang, error) {
+	// Each trial writes out every lane. Two steps pass a stall's checkpoints and hashes, and one more a checkpoint that was saved late.
+	const mostTrials = 6
+	for range mostTrials {
+		overhangs, err := s.try(ctx, partial, log)
+		earlier, again := errors.AsType[endsEarlier](err)
+		if !again && err == nil && s.End < s.Cut.Epoch {
+			err = s.checkGain(ctx, overhangs)
+		}
+		if !again {
+			return overhangs, err
+		} else if earlier == 0 {
+			break
+		} else if err := s.endWith(ctx, model.Epoch(earlier)); archive.IsLoss(err) || errors.Is(err, history.ErrExpired) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, errNoFit
+}
+
+// checkGain returns errNoFit unless some overhangs are better than a cut at the last verified epoch.
+func (s *source) checkGain(ctx context.Context, overhangs []*historypb.Overhang) error {
+	cut, _, err := s.Archive().SealOf(ctx, s.At, model.ControlLane, uint64(s.Cut.Epoch+1))
+	if err == nil && !gains(s.Topology, cut, overhangs) {
+		return errNoFit
+	}
+	return err
+}
+
+// gains reports whether some lane has more after a seal than any lacks before it.
+func gains(topology *journalpb.Topology, cut model.Seal, overhangs []*historypb.Overhang) bool {
+	gain, cost := time.Duration(0), leastGain
+	for lane, overhang := range overhangs {
+		if topology.Lanes[lane].AfterEpoch+1 < uint64(cut.Epoch) {
+			beyond := time.Duration(overhang.Last.Time - int64(cut.Time))
+			gain, cost = max(gain, beyond), max(cost, -beyond)
+		}
+	}
+	return gain > cost
 }
 
 func (s *source) try(ctx context.Context, partial bool, log *slog.Logger) (_ []*historypb.Overhang, err error) {
@@ -151,7 +197,7 @@ func (e endsEarlier) Error() string {
 	return fmt.Sprintf("the lanes that fit together are verified only through epoch %d", uint64(e))
 }
 
-// leastGain is what is worth giving up verified epochs for.
+// leastGain is what is worth verifying epochs again for.
 const leastGain = 2 * time.Second
 
 // trial is all that an archive has of each lane, as logs.
@@ -160,22 +206,25 @@ type trial struct {
 	folder disk.FS
 	log    *wal.Log
 	logger *slog.Logger
-	// The rest is by lane. ends has the last entry that is archived, and doubted the packed stamps of what was sent from the lane's tail.
-	overhangs []*historypb.Overhang
-	ends      []uint64
-	doubted   [][]byte
+	// The rest is by lane. ends has the last entry that is archived, and vouched the last before which no input can be missing.
+	overhangs     []*historypb.Overhang
+	ends, vouched []uint64
+	// doubted has the packed stamps of what the lane sent from the epoch doubtedFrom, where its tail or its unhashed markers begin.
+	doubtedFrom []model.Epoch
+	doubted     [][]byte
 }
 
 func (t *trial) run(ctx context.Context, partial bool) error {
-	whole, tails := uint64(t.End), make([]model.Epoch, len(t.Topology.Lanes))
+	whole := uint64(t.End)
+	t.doubtedFrom = slices.Repeat([]model.Epoch{math.MaxUint64}, len(t.Topology.Lanes))
 	for lane, config := range t.Topology.Lanes {
 		id := model.LaneID(lane)
 		before, err := t.write(ctx, id, partial)
 		if err != nil {
 			return err
 		}
-		if tails[lane] = math.MaxUint64; t.overhangs[lane].Tail != nil {
-			tails[lane] = model.Epoch(before.GetEpoch())
+		if t.overhangs[lane].Tail != nil {
+			t.doubtedFrom[lane] = model.Epoch(before.GetEpoch())
 		}
 		seal, err := laneLog{t.log, id}.sealThrough(t.ends[lane])
 		if err != nil {
@@ -183,11 +232,14 @@ func (t *trial) run(ctx context.Context, partial bool) error {
 		}
 		whole = min(whole, max(uint64(seal.Chained), config.AfterEpoch))
 	}
-	if err := cmp.Or(t.remake(ctx), t.doubt(tails)); err != nil {
+	if err := cmp.Or(t.remake(ctx), t.doubt()); err != nil {
 		return err
 	}
 	ends, err := fit(ctx, t.Topology, whole, t)
-	if err == nil {
+	if errors.Is(err, errLetGo) {
+		// Unlike a node's log, the archive has the earlier checkpoints too.
+		return endsEarlier(min(whole, max(t.latestStart(), 1)-1))
+	} else if err == nil {
 		err = t.checkEnd(ends)
 	}
 	for lane := 0; err == nil && lane < len(ends); lane++ {
@@ -218,7 +270,7 @@ func (t *trial) write(ctx context.Context, id model.LaneID, partial bool) (*hist
 	if err != nil {
 		return nil, err
 	}
-	t.overhangs, t.ends = append(t.overhangs, overhang), append(t.ends, w.last)
+	t.overhangs, t.ends, t.vouched = append(t.overhangs, overhang), append(t.ends, w.last), append(t.vouched, w.last)
 	return last.GetEnd(), w.flush()
 }
 
@@ -237,18 +289,27 @@ func (t *trial) each(id model.LaneID, visit func(*model.Input) error) error {
 	return nil
 }
 
-// doubt finds the stamps of what each lane sent from an epoch on. If the lane went on after its tail was archived, it may have had other entries.
-func (t *trial) doubt(from []model.Epoch) (err error) {
-	t.doubted = make([][]byte, len(from))
-	for id := model.LaneID(0); err == nil && int(id) < len(from); id++ {
+// eachStamp visits those of the crossings between lanes.
+func (t *trial) eachStamp(visit func(sender model.LaneID, in *model.Input)) (err error) {
+	for id := model.LaneID(0); err == nil && int(id) < len(t.ends); id++ {
 		err = t.each(id, func(in *model.Input) error {
-			if sender := model.CellID(in.Source).Lane(); in.Kind == model.KindCrossing && sender != id && int(sender) < len(from) && in.Epoch >= from[sender] {
-				t.doubted[sender] = history.AppendWithBody(t.doubted[sender], in, nil)
+			if sender := model.CellID(in.Source).Lane(); in.Kind == model.KindCrossing && sender != id && int(sender) < len(t.ends) {
+				visit(sender, in)
 			}
 			return nil
 		})
 	}
 	return err
+}
+
+// doubt finds the stamps whose causes may have been other entries than the logs have, as when a lane went on after its tail was archived.
+func (t *trial) doubt() error {
+	t.doubted = make([][]byte, len(t.ends))
+	return t.eachStamp(func(sender model.LaneID, in *model.Input) {
+		if in.Epoch >= t.doubtedFrom[sender] {
+			t.doubted[sender] = history.AppendWithBody(t.doubted[sender], in, nil)
+		}
+	})
 }
 
 func (t *trial) reach(ctx context.Context, limits *historypb.ReachRequest) (*historypb.ReachResponse, error) {
@@ -260,29 +321,30 @@ func (t *trial) examine(ctx context.Context, request *historypb.ExamineRequest) 
 	return laneLog{t.log, model.LaneID(request.Lane)}.examine(ctx, t.folder, request)
 }
 
-// checkEnd fails unless logs with those ends have the last verified epoch, its hash and the checkpoints before it.
-// Its error is an endsEarlier if they gain more after that epoch than they lose before it.
+// latestStart returns the epoch of the latest checkpoint that any shard starts from.
+func (t *trial) latestStart() (epoch uint64) {
+	for _, plan := range t.lanes {
+		for _, ref := range plan.starts {
+			epoch = max(epoch, ref.GetEpoch())
+		}
+	}
+	return epoch
+}
+
+// checkEnd returns an endsEarlier unless logs with those ends have the last verified epoch, its hash and the checkpoints before it.
 func (t *trial) checkEnd(ends []*historypb.ReachResponse) error {
 	verified, err := t.hashedThrough(ends[model.ControlLane].Last.Index)
-	gain, cost := time.Duration(0), leastGain
 	for _, plan := range t.lanes {
-		end, log := ends[plan.id], laneLog{t.log, plan.id}
-		last, unread := log.sealThrough(end.Last.Index)
-		cut, uncut := log.sealThrough(plan.cut)
-		beyond := time.Duration(last.Time - cut.Time)
-		err = cmp.Or(err, unread, uncut)
-		verified, gain, cost = min(verified, max(end.Epoch, 1)-1), max(gain, beyond), max(cost, -beyond)
+		end := ends[plan.id]
+		verified = min(verified, max(end.Epoch, 1)-1)
 		for _, ref := range plan.starts {
 			if slices.ContainsFunc(ref.GetIndexes(), func(at uint64) bool { return at > end.Last.Index }) {
 				verified = min(verified, ref.Epoch-1)
 			}
 		}
 	}
-	switch {
-	case err != nil || verified >= uint64(t.End):
+	if err != nil || verified >= uint64(t.End) {
 		return err
-	case verified == 0 || gain <= cost:
-		return errNoFit
 	}
 	return endsEarlier(verified)
 }
@@ -305,10 +367,10 @@ func (t *trial) hashedThrough(last uint64) (uint64, error) {
 	return uint64(books.Chained), nil
 }
 
-// keep ends a lane's overhang with an entry.
+// keep ends a lane's overhang with an entry. Its epoch and time are those through which it has the lane's inputs.
 func (t *trial) keep(id model.LaneID, last uint64) error {
 	overhang := t.overhangs[id]
-	seal, err := laneLog{t.log, id}.sealThrough(last)
+	seal, err := laneLog{t.log, id}.sealThrough(min(last, t.vouched[id]))
 	overhang.Last = &historypb.Position{Index: last, Epoch: uint64(seal.Epoch), Time: int64(seal.Time)}
 	overhang.Remade = overhang.Remade[:max(last, t.ends[id])-t.ends[id]]
 	return err

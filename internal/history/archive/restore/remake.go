@@ -18,7 +18,8 @@ import (
 
 // A lane that lost all its replicas at once has left no tail, and the control lane has hashed and settled epochs that rest on its last
 // entries. Unless the lane had inputs in them, they can be made again: its markers and decisions follow from the grid, and its digests
-// from those. The saved hashes, and the balance of crossings, show how far that is the same history.
+// from those. The saved hashes, and the balance of crossings, show how far that is the same history. Stamps run ahead of the
+// hashes, so the markers go on through the last epoch that a stamp names, and those stamps are checked by running their senders.
 
 // mostRemade bounds the bytes of a lane's markers and decisions, since every node gets them with the plan.
 const mostRemade = 4 << 20
@@ -33,8 +34,9 @@ type laneDigests struct {
 	// marked is the epoch of the lane's last marker. It is open to more, unless that lacks some decisions.
 	marked model.Epoch
 	open   bool
-	// markers follow it.
+	// markers follow it, through wanted if they can.
 	markers [][]byte
+	wanted  model.Epoch
 	bytes   int
 }
 
@@ -46,13 +48,17 @@ func (d *laneDigests) Block(digest model.CellDigest, _ []byte) {
 	}
 }
 
-// remake extends each lane that ends before the control lane's last settled epoch, as far as the hashes bear that out.
+// remake extends each lane that ends before the control lane's last settled epoch, as far as the hashes bear that out, and then through its last stamped crossing.
 // It fails if they do not bear out what is archived, as when the lanes are of two runs.
 func (t *trial) remake(ctx context.Context) error {
 	last, err := laneLog{t.log, model.ControlLane}.sealThrough(t.ends[model.ControlLane])
 	lanes := make([]*laneDigests, len(t.ends))
+	stamped := make([]model.Epoch, len(lanes))
+	if err == nil {
+		err = t.eachStamp(func(sender model.LaneID, in *model.Input) { stamped[sender] = max(stamped[sender], in.Epoch) })
+	}
 	for id := 0; err == nil && id < len(lanes); id++ {
-		lanes[id], err = t.savedDigests(model.LaneID(id), last.Settled)
+		lanes[id], err = t.savedDigests(model.LaneID(id), last.Settled, stamped[id])
 	}
 	if err != nil {
 		return err
@@ -73,10 +79,15 @@ func (t *trial) remake(ctx context.Context) error {
 		if differs > 0 {
 			d.through = min(d.through, differs-1)
 		}
-		if err == nil && d.through > d.saved {
-			t.overhangs[id].Remade = append(d.markers[:max(d.through+1, d.marked)-d.marked], d.entry())
+		overhang, rest := t.overhangs[id], d.markers
+		if d.through > d.saved {
+			hashed := max(d.through+1, d.marked) - d.marked
+			overhang.Remade, rest = append(slices.Clone(d.markers[:hashed]), d.entry()), d.markers[hashed:]
 		}
-		err = cmp.Or(err, t.extend(model.LaneID(id), t.overhangs[id].Remade))
+		if t.vouched[id] += uint64(len(overhang.Remade)); d.through >= last.Settled && len(rest) > 0 {
+			overhang.Remade, t.doubtedFrom[id] = append(overhang.Remade, rest...), min(t.doubtedFrom[id], max(d.marked, d.through+1))
+		}
+		err = cmp.Or(err, t.extend(model.LaneID(id), overhang.Remade))
 	}
 	return err
 }
@@ -95,8 +106,8 @@ func (t *trial) extend(id model.LaneID, entries [][]byte) error {
 	return w.flush()
 }
 
-// savedDigests reads those of a lane through the last settled epoch. It leaves open only a data lane that lacks some.
-func (t *trial) savedDigests(id model.LaneID, settled model.Epoch) (*laneDigests, error) {
+// savedDigests reads those of a lane through the last settled epoch. It leaves open only a data lane that lacks some, or the last epoch that its crossings' stamps name.
+func (t *trial) savedDigests(id model.LaneID, settled, stamped model.Epoch) (*laneDigests, error) {
 	begun := model.Epoch(t.Topology.Lanes[id].AfterEpoch)
 	d := &laneDigests{saved: max(begun, t.End), marked: begun, open: true, cells: map[model.Epoch][]model.CellDigest{}, sent: map[model.Epoch]uint64{}}
 	err := t.each(id, func(in *model.Input) error {
@@ -120,17 +131,24 @@ func (t *trial) savedDigests(id model.LaneID, settled model.Epoch) (*laneDigests
 		}
 		return nil
 	})
-	d.through, d.open = d.saved, d.open && id != model.ControlLane && d.saved < settled
+	d.through, d.wanted = d.saved, max(settled+1, stamped)
+	d.open = d.open && id != model.ControlLane && (d.saved < settled || d.marked < stamped)
 	return d, err
 }
 
-// derive gives the open lanes markers and digests through the last settled epoch.
+// derive gives the open lanes their markers, and digests through the last settled epoch.
 func (t *trial) derive(ctx context.Context, lanes []*laneDigests, settled model.Epoch) (err error) {
-	if slices.ContainsFunc(lanes, func(d *laneDigests) bool { return d.open }) {
-		err = t.deriveMarkers(ctx, lanes, settled+1)
+	var through model.Epoch
+	for _, d := range lanes {
+		if d.open {
+			through = max(through, d.wanted)
+		}
+	}
+	if through > 0 {
+		err = t.deriveMarkers(ctx, lanes, through)
 	}
 	for id, d := range lanes {
-		if err == nil && d.open {
+		if err == nil && d.open && d.saved < settled {
 			err = t.deriveDigests(ctx, model.LaneID(id), d, settled)
 		}
 	}
@@ -162,7 +180,7 @@ func (t *trial) deriveMarkers(ctx context.Context, lanes []*laneDigests, through
 		}
 		decisions, marker := g.Seal(seal).Decisions, seal.Input(model.KindMarker)
 		for id, d := range lanes {
-			if !d.open || sealed != d.marked+1+model.Epoch(len(d.markers)) || d.bytes > mostRemade {
+			if !d.open || sealed > d.wanted || sealed != d.marked+1+model.Epoch(len(d.markers)) || d.bytes > mostRemade {
 				continue
 			}
 			entry := marker.Append(nil)

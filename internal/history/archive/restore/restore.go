@@ -58,7 +58,7 @@ type Options struct {
 	// AuthoritySince is when the new cluster's authority was made. One from before the history's end may have issued
 	// the old cluster's certificates, so what that cluster refused stays refused, unless the two have different ids.
 	AuthoritySince time.Time
-	// Partial allows an archive that lacks segments.
+	// Partial allows an archive that lacks segments, or has inputs that cannot be restored.
 	Partial bool
 	// Copy gives the new archive its own copy of the history. Otherwise the new cluster goes on reading From.
 	Copy bool
@@ -161,6 +161,12 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	if err != nil {
 		return End{}, err
 	}
+	end.Unverified = unverifiedIn(overhangs)
+	if end.GivenUp = givenUp(from.Cut, end); begun == nil && !o.Partial {
+		if err := from.checkKeepsInputs(ctx, end.GivenUp, overhangs); err != nil {
+			return End{}, suggestPartial(err, o.Partial)
+		}
+	}
 	wanted, err := o.plan(ctx, from, begun, overhangs, end.Time)
 	if err != nil {
 		return End{}, err
@@ -196,8 +202,7 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 			return End{}, err
 		}
 	}
-	end.Losses, end.Unverified = from.losses(ctx, gap, lacks), unverifiedIn(plan)
-	end.GivenUp, end.Rules = givenUp(from.Cut, end), rules.InForce(plan.Topology)
+	end.Losses, end.Rules = from.losses(ctx, gap, lacks), rules.InForce(plan.Topology)
 	return end, stage(o.FS, plan, func(log *wal.Log) (bool, error) { return false, builder.writeLog(ctx, log) })
 }
 

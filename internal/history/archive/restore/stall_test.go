@@ -210,13 +210,29 @@ func (s *stall) goOn(more time.Duration) {
 	awaitLanesArchived(s.t, s.Cluster, time.Now().Add(more), model.ControlLane, soundLane)
 }
 
-// restore stops the cluster, and takes another in its place.
-func (s *stall) restore() restore.End {
+// replace stops the cluster, and takes an empty one in its place. It returns the old archive.
+func (s *stall) replace() string {
 	s.Stop(s.Nodes()...)
 	old, shape := s.ArchiveLocation(), stallShape
 	shape.Journals, shape.Lanes = 3, 3
 	s.Cluster = nodetest.New(s.t, shape)
+	return old
+}
+
+func (s *stall) restore() restore.End {
+	old := s.replace()
 	return restoreAll(s.t, s.Cluster, old, func() {})
+}
+
+func (s *stall) restorePartly(from string) (end restore.End) {
+	for _, id := range nodesOf(s.Cluster, model.Journal) {
+		var err error
+		end, err = restore.Node(s.t.Context(), restore.Options{
+			From: from, Archive: s.ArchiveLocation(), Setting: s.Archive, Topology: s.Topology(), Node: id, Dir: s.DataDir(id), Cluster: s.ID, Partial: true,
+		})
+		noError(s.t, err)
+	}
+	return end
 }
 
 func (s *stall) wantEveryMessage() {
@@ -344,11 +360,17 @@ func loseAnInput(t *testing.T) *stall {
 	return s
 }
 
-func TestARestoreSaysWhatItGivesUpOfTheArchive(t *testing.T) {
+func TestOnlyAPartialRestoreGivesUpInputsThatTheArchiveHolds(t *testing.T) {
 	t.Parallel()
 	s := loseAnInput(t)
 	s.goOn(6 * time.Second)
-	if said := s.restore().GivenUp.String(); !strings.Contains(said, "lane 0 through") || !strings.Contains(said, "lane 1 through") || strings.Contains(said, "lane 2") {
+	from := s.replace()
+	first := nodesOf(s.Cluster, model.Journal)[0]
+	_, err := restore.Node(t.Context(), restore.Options{From: from, Archive: s.ArchiveLocation(), Topology: s.Topology(), Node: first, Dir: s.DataDir(first), Cluster: s.ID})
+	if !errors.Is(err, archive.ErrPartial) || !strings.Contains(err.Error(), "add --partial") {
+		t.Errorf("unless it is partial: %v", err)
+	}
+	if said := s.restorePartly(from).GivenUp.String(); !strings.Contains(said, "lane 0 through") || !strings.Contains(said, "lane 1 through") || strings.Contains(said, "lane 2") {
 		t.Errorf("the restore says %q", said)
 	}
 }
@@ -358,6 +380,6 @@ func TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone(t *testing.T) {
 	t.Parallel()
 	knownbug.Fails(t, "acknowledged messages, the job has lost [1-9]")
 	s := loseAnInput(t)
-	s.restore()
+	s.restorePartly(s.replace())
 	s.wantEveryMessage()
 }

@@ -233,7 +233,7 @@ func (f *film) archive(t *testing.T) (copies []archiveCopy) {
 	return copies
 }
 
-// restore returns how far each lane is restored from a copy. What is restored must be a start of what happened.
+// restore returns how far each lane is restored from a copy. Its logs must be readable, and bear that out.
 func (f *film) restore(t *testing.T, c archiveCopy) (ends []time.Time) {
 	old, release := store.NewMemory()
 	defer release()
@@ -267,7 +267,14 @@ func (f *film) restore(t *testing.T, c archiveCopy) (ends []time.Time) {
 		} else if books.Seal.Epoch <= end.Epoch || books.Verified < end.Epoch {
 			t.Errorf("the copy of %v is verified through epoch %d, and lane %d through %d", c.at, end.Epoch, id, books.Verified)
 		}
-		ends = append(ends, time.Unix(0, int64(books.Seal.Time)))
+		// Markers that are made again may follow the end that is named, and stand for no inputs.
+		named := end.Time
+		if end.Unverified != nil {
+			named = end.Unverified.Lanes[id].Time
+		}
+		if ends = append(ends, named); named.UnixNano() > int64(books.Seal.Time) {
+			t.Errorf("the copy of %v names a later end of lane %d than its log has", c.at, id)
+		}
 	}
 	return ends
 }
@@ -292,9 +299,13 @@ func restoreStalls(t *testing.T, silenced bool) {
 			}
 			t.Logf("lane %d stalls from %v until %v", f.stalled, f.from, f.until)
 			synctest.Test(t, func(t *testing.T) {
-				most := make([]time.Time, len(f.topology.Lanes))
-				for _, c := range f.archive(t) {
+				most, copies := make([]time.Time, len(f.topology.Lanes)), f.archive(t)
+				for _, c := range copies {
 					for id, end := range f.restore(t, c) {
+						// The stalled lane has no inputs in the stall, however many of its epochs are made again.
+						if began := time.Unix(0, int64(copies[0].sealed)); model.LaneID(id) == f.stalled && end.After(began) {
+							end = began
+						}
 						if lost := time.Unix(0, int64(c.sealed)).Sub(end); lost > mostLoss && model.LaneID(id) != f.stalled {
 							t.Errorf("the copy of %v loses %v of lane %d", c.at, lost, id)
 						} else if less := most[id].Sub(end); less > mostSetback {

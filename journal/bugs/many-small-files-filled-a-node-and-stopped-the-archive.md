@@ -20,6 +20,5 @@ A holder also sees from an archiver's questions how late the segments are. Beyon
 | 201 files, each with its own claim, at a round trip of 20 ms | 2.1 s, at 26 requests a file |
 | Two researchers add 100 files a second, at a round trip of 100 ms | The archive falls 105 s behind, and then gains. A third researcher never waits. |
 
-Packing would save most of those requests, but needs a new format in sweeps, restores and inheritance, and was not built. A first burst of 12,000 files still delays its lane's segment for as long as it takes, which `reprise cluster` reports after 20 s, and which `TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment` marks.
-Archiving the segment first would not do by itself. If its receipt names the late files, every drill during a burst needs `--partial`, and if it does not, a restore lacks them in silence. Some replica would also have to remember them across a restart.
+A first burst still delayed its lane's segment for as long as it took, so [it is now archived before it is acknowledged](a-burst-of-small-files-held-back-a-lane.md).
 The tests are `TestADistantArchiveKeepsUpWithOneResearchersSmallFiles` and `TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt`.

@@ -41,10 +41,12 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 	var uploads []upload
 	for _, list := range lists {
 		for _, c := range list.GetClaims() {
+			burst := s.bursts.of(idOf(c))
 			for _, u := range uploadsOf(c) {
-				if !named[u.key()] {
-					named[u.key()], uploads = true, append(uploads, u)
+				if !named[u.key()] && !burst.hasArchived(u) {
+					uploads = append(uploads, u)
 				}
+				named[u.key()] = true
 			}
 		}
 	}

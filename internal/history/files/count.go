@@ -73,10 +73,12 @@ func (s *Store) admit(researcher string, bytes, memory int64) error {
 type arrival struct {
 	turn  *semaphore.Weighted
 	files *rate.Limiter
+	// unhurried tells bursts from the rest.
+	unhurried *rate.Limiter
 }
 
 func (s *Store) lineOf(researcher string) *arrival {
-	line, _ := s.arrivals.LoadOrStore(researcher, &arrival{semaphore.NewWeighted(1), rate.NewLimiter(filesPerSecond, maxListed)})
+	line, _ := s.arrivals.LoadOrStore(researcher, &arrival{semaphore.NewWeighted(1), rate.NewLimiter(filesPerSecond, maxListed), rate.NewLimiter(unhurriedPerSecond, unhurriedAtOnce)})
 	return line.(*arrival)
 }
 

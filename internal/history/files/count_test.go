@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,6 +99,7 @@ func besideDistantArchive(t *testing.T, roundTrip time.Duration, test func(*clus
 		n.start()
 		c.nodes = []*node{n}
 		c.place(1)
+		defer n.bursts.stop()
 		test(c, objects)
 	})
 }
@@ -128,17 +130,56 @@ func TestADistantArchiveKeepsUpWithOneResearchersSmallFiles(t *testing.T) {
 }
 
 func TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment(t *testing.T) {
-	knownbug.Fails(t, "the burst holds up the lane's archive")
-	var took time.Duration
 	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
-		c.must(c.keepEmpty(alice, 0, maxListed/4))
-		began := time.Now()
-		c.must(c.nodes[0].secure(c.Context(), segmentOf(began, began)))
-		took = time.Since(began)
+		const burst = maxListed / 4
+		var acknowledged atomic.Bool
+		var saving sync.WaitGroup
+		defer saving.Wait()
+		saving.Go(func() {
+			for c.keepEmpty(alice, 0, burst) != nil {
+				time.Sleep(time.Second)
+			}
+			acknowledged.Store(true)
+		})
+		for began, end := time.Now(), time.Now(); end.Sub(began) < 2*claimLag; end = end.Add(5 * time.Second) {
+			time.Sleep(time.Until(end))
+			due := acknowledged.Swap(false)
+			named, err := c.nodes[0].Secure(c.Context(), segmentOf(end.Add(-5*time.Second), end))
+			if c.must(err); time.Since(end) > 5*time.Second {
+				c.Errorf("the burst holds up the lane's archive for %v", time.Since(end))
+			}
+			if due && (len(named) != burst || !c.nodes[0].config.Archive.HasClaim(c.Context(), named[0])) {
+				c.Errorf("the segment in which it is acknowledged names %d files", len(named))
+			} else if due {
+				return
+			}
+		}
+		c.Error("the burst is never acknowledged")
 	})
-	if took > 5*time.Second {
-		t.Errorf("the burst holds up the lane's archive for %v", took)
-	}
+}
+
+func TestABurstWaitsLittleForAnArchiveThatIsQuickOrDown(t *testing.T) {
+	besideDistantArchive(t, time.Millisecond, func(c *cluster, objects *store.Memory) {
+		round := 0
+		wantWithin := func(what string, most time.Duration) {
+			began := time.Now()
+			round++
+			if c.must(c.keepEmpty(alice, round, 1000)); time.Since(began) > most {
+				c.Errorf("%s, a burst waits for %v", what, time.Since(began))
+			}
+			time.Sleep(time.Second)
+		}
+		wantWithin("with a quick archive", 50*time.Millisecond)
+		objects.SetFault(func(string, bool) (bool, error) { return false, errors.New("refused") })
+		wantWithin("with one that refuses", 50*time.Millisecond)
+		objects.SetFault(nil)
+		silent := make(chan struct{})
+		objects.SetDelay(func(string) { <-silent })
+		wantWithin("with one that falls silent", burstPatience+time.Second)
+		wantWithin("with one that has been silent", 0)
+		close(silent)
+		c.wantNamed(c.T, segmentOf(time.Now(), time.Now()), 4000)
+	})
 }
 
 func TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt(t *testing.T) {
@@ -171,8 +212,19 @@ func TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt(t *testing.T) {
 	})
 }
 
+func refusingArchive(t *testing.T) *archive.Archive {
+	objects, release := store.NewMemory()
+	t.Cleanup(release)
+	objects.SetFault(func(string, bool) (bool, error) { return false, errors.New("refused") })
+	kept, err := archive.Open(objects.Location())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return kept
+}
+
 func TestWithAnArchiveTooManyFilesWaitAndLeaveEarly(t *testing.T) {
-	c := newCluster(t, Config{Memory: 4 << 20, Archive: new(archive.Archive)})
+	c := newCluster(t, Config{Memory: 4 << 20, Archive: refusingArchive(t)})
 	c.place(1)
 	c.must(c.keepEmpty(alice, 0, 2000))
 	if err := c.keepEmpty(alice, 1, 2000); connect.CodeOf(err) != connect.CodeUnavailable {
@@ -184,7 +236,7 @@ func TestWithAnArchiveTooManyFilesWaitAndLeaveEarly(t *testing.T) {
 }
 
 func TestOnlyWhatOutrunsTheArchiveWaits(t *testing.T) {
-	c := newCluster(t, Config{Archive: new(archive.Archive)})
+	c := newCluster(t, Config{Archive: refusingArchive(t)})
 	c.place(1)
 	c.must(c.keepEmpty(alice, 0, maxListed))
 	if err := c.keepEmpty(alice, 1, maxListed); connect.CodeOf(err) != connect.CodeUnavailable {

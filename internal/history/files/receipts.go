@@ -16,7 +16,7 @@ func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.F
 	found := new(historypb.FileClaims)
 	// A claim is among the departed before it leaves the shelf.
 	for _, c := range s.shelf.all() {
-		if c.Lane == span.Lane && span.From <= c.latest() && c.Time <= span.Through {
+		if c.Lane == span.Lane && span.From <= c.latest() && c.Time <= span.Through && !s.bursts.of(c.id).isWithheld() {
 			found.Claims = append(found.Claims, c.FileClaim)
 			c.named.Store(true)
 		}

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -65,6 +67,7 @@ type Store struct {
 	// lastSpan is the latest that an archiver has asked about.
 	lastSpan atomic.Pointer[askedSpan]
 	backlog  backlog
+	bursts   bursts
 }
 
 // Open reads what the node has. Run must follow.
@@ -78,6 +81,10 @@ func Open(config Config) *Store {
 	writes := cmp.Or(config.WritesPerSecond, defaultWritesPerSecond)
 	s := &Store{config: config, opened: time.Now(), shelf: own, reads: newPace(max(leastReadsPerSecond, 4*writes)), writes: newPace(writes), adopting: make(chan struct{}, 1)}
 	s.backlog.lanes = map[uint32]headway{}
+	s.bursts.life, s.bursts.end = context.WithCancel(context.Background())
+	if config.Archive != nil {
+		s.bursts.places = semaphore.NewWeighted(int64(config.Archive.FilesAtOnce()))
+	}
 	s.spread = spreader{store: s, peers: map[model.NodeID]*peerState{}}
 	return s
 }
@@ -87,6 +94,7 @@ func (s *Store) Run(ctx context.Context) {
 	// Until an archiver asks, any claim may be of a segment that is still open.
 	s.lastSpan.CompareAndSwap(nil, &askedSpan{math.MinInt64, time.Now()})
 	var tasks sync.WaitGroup
+	defer s.bursts.stop()
 	defer tasks.Wait()
 	for _, tend := range []func() error{
 		func() error { return s.spread.step(ctx, &tasks) },

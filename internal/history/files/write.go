@@ -149,6 +149,19 @@ func (s *Store) keepHere(ctx context.Context, c *historypb.FileClaim) (*reprisev
 	}
 	ctx, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
+	lacking, err := s.takeInTurn(ctx, c)
+	if err == nil && len(lacking) == 0 && !s.awaitBurst(ctx, s.bursts.of(idOf(c))) {
+		return nil, tooFast(c.Owner)
+	}
+	answer := new(reprisev1.KeepFilesResponse)
+	for _, o := range lacking {
+		answer.Lacking = append(answer.Lacking, o.name[:])
+	}
+	return answer, err
+}
+
+// takeInTurn shelves a claim, unless it returns the pieces that are lacking.
+func (s *Store) takeInTurn(ctx context.Context, c *historypb.FileClaim) ([]owned, error) {
 	line := s.lineOf(c.Owner)
 	if line.turn.Acquire(ctx, 1) != nil {
 		return nil, tooFast(c.Owner)
@@ -160,17 +173,20 @@ func (s *Store) keepHere(ctx context.Context, c *historypb.FileClaim) (*reprisev
 	for _, o := range lacking {
 		bytes += cost(o.size)
 	}
+	var noted *burst
 	if known, _ := s.shelf.lookUp(idOf(c)); !known {
 		if err := s.admitAs(isList(c), c.Owner, bytes, memoryOf(c)+int64(len(lacking))*pieceMemory); err != nil {
 			return nil, err
-		} else if len(lacking) == 0 && s.config.Archive != nil && line.files.WaitN(ctx, s.backlog.cost(c)) != nil {
-			return nil, tooFast(c.Owner)
+		} else if len(lacking) == 0 && s.config.Archive != nil {
+			if line.files.WaitN(ctx, s.backlog.cost(c)) != nil {
+				return nil, tooFast(c.Owner)
+			}
+			noted = s.noteBurst(c, line)
 		}
 	}
 	lacking, err := s.shelf.keep(c)
-	answer := new(reprisev1.KeepFilesResponse)
-	for _, o := range lacking {
-		answer.Lacking = append(answer.Lacking, o.name[:])
+	if noted != nil {
+		s.startBurst(idOf(c), noted, err == nil && len(lacking) == 0)
 	}
-	return answer, err
+	return lacking, err
 }

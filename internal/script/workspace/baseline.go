@@ -162,7 +162,7 @@ func (b *baseline) digest() string {
 
 // build makes the baseline again in a new folder. The user's has the files that are listed now.
 // Without a mount, a link into the user's folder is made to lead into the new one. It returns the large files that it lacks.
-func (b *baseline) build(folder string, now listing, skipped map[string]bool, isMounted bool) (lost []string, err error) {
+func (b *baseline) build(folder string, now listing, isMounted bool) (lost []string, err error) {
 	pack, err := os.Open(b.pack())
 	if err != nil {
 		return nil, err
@@ -176,7 +176,6 @@ func (b *baseline) build(folder string, now listing, skipped map[string]bool, is
 		it, to := b.Files[name], filepath.Join(folder, name)
 		_, isKept := b.Kept[name]
 		switch {
-		case skipped[name]:
 		case it.Mode.IsDir():
 			err = os.Mkdir(to, 0o700)
 		case !it.isFile() && !isMounted && filepath.IsAbs(it.Link) && isWithin(it.Link, b.Root):

@@ -61,7 +61,7 @@ func (w *Workspace) fill(r *root) error {
 	}
 	_ = top.giveTo(r.Private) // Not every file system has modes.
 	r.mounts = listing{}
-	lost, err := r.build(r.Private, r.now, r.skipped, w.isMounted)
+	lost, err := r.build(r.Private, r.now, w.isMounted)
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func inheritRefusals(topology, previous *journalpb.Topology) error {
 	for _, node := range topology.Nodes {
 		if slices.Contains(topology.Removed, node.Id) {
 			return fmt.Errorf("%s was removed from the archived cluster, and these credentials may be the same; "+
-				"name the new journal nodes otherwise, or make new credentials with `reprise init`", model.NodeID(node.Id))
+				"make new ones with `reprise init`, as \"Restore\" in docs/recovery.md says", model.NodeID(node.Id))
 		}
 	}
 	return nil

@@ -431,7 +431,7 @@ type Rerun struct {
 	// If it stopped at a command: that command, and the one that the job sent in its place, if any.
 	Asked    *Command `protobuf:"bytes,8,opt,name=asked,proto3" json:"asked,omitempty"`
 	Recorded *Command `protobuf:"bytes,9,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	// What it emitted, up to 8 MiB, and how many values came after that.
+	// What it emitted, up to 8 MiB, and how many values are left out: those after that, and long ones of a script's saved steps.
 	Telemetry        []*Emitted `protobuf:"bytes,10,rep,name=telemetry,proto3" json:"telemetry,omitempty"`
 	TelemetryOmitted uint64     `protobuf:"varint,11,opt,name=telemetry_omitted,json=telemetryOmitted,proto3" json:"telemetry_omitted,omitempty"`
 	// The rest is for a Python script, which only the reprise command reruns.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
@@ -42,6 +43,14 @@ func Continue(ctx context.Context, api *client.Client, r *record.Record, o Rerun
 	}
 	job, err := Submit(ctx, api, b, &reprisev1.JobSpec{Project: project, Seed: record.SeedOf(r.Job), Tags: r.Job.Spec.Tags, Hold: r.Job.Spec.Hold})
 	return job, b, err
+}
+
+// continuesSetting is nil unless the script runs among files that the job which it continues may have added to.
+func (h *host) continuesSetting() any {
+	if h.record.Manifest.Continues == 0 || h.act == nil || h.options.Hosted.Folder != "" {
+		return nil
+	}
+	return map[string]any{"job": h.record.Manifest.Continues, "since": time.Now().UnixNano()}
 }
 
 // projectAfter returns a job's project if the job is the caller's, or they may use its quota. Otherwise the grid chooses.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"strings"
 	"sync/atomic"
 
@@ -34,6 +35,8 @@ type Debug struct {
 
 // debugging is the script's setting too.
 type debugging struct {
+	// Main is the name of the script's file.
+	Main   string      `json:"main"`
 	Lines  []string    `json:"lines"`
 	Places []stopPlace `json:"places"`
 	// Failed says that the job's script did.
@@ -50,11 +53,11 @@ type stopPlace struct {
 }
 
 // newDebugging returns nil for nil.
-func newDebugging(r *record.Record, asked *Debug) (*debugging, error) {
+func newDebugging(r *record.Record, main string, asked *Debug) (*debugging, error) {
 	if asked == nil {
 		return nil, nil
 	}
-	d := &debugging{Lines: asked.Lines, Failed: r.End == nil || r.End.Error != "", console: asked.Console}
+	d := &debugging{Main: path.Base(main), Lines: asked.Lines, Failed: r.End == nil || r.End.Error != "", console: asked.Console}
 	for _, command := range asked.Commands {
 		e, index, err := r.Origin(command)
 		if err != nil {

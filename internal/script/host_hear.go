@@ -42,7 +42,7 @@ func (h *host) hear(asked *request) error {
 	case record.OpEmit:
 		h.results.emit(asked)
 		if h.act == nil {
-			h.outcome.Emitted = append(h.outcome.Emitted, Emitted{asked.Name, asked.Body})
+			h.outcome.emit(asked.Name, asked.Body)
 		}
 	case opHello:
 		var here record.Environment

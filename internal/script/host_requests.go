@@ -68,6 +68,8 @@ type response struct {
 	Answer  json.RawMessage `json:"answer,omitempty"`
 	Replies []string        `json:"replies,omitempty"`
 	File    *record.File    `json:"file,omitempty"`
+	// Shift is added to the positions of the strand's later requests.
+	Shift int `json:"shift,omitempty"`
 	// Differs tells a debugger why the script cannot go on.
 	Differs string `json:"differs,omitempty"`
 }

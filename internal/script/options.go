@@ -20,7 +20,9 @@ type Options struct {
 	// Sandbox and Secrets are as in process.Script.
 	Sandbox bool
 	Secrets []string
-	Hosted  Hosted
+	// MemoryMiB is as in process.Script, where no runner sets it.
+	MemoryMiB int64
+	Hosted    Hosted
 	// Installer is nil unless the script's requirements can be installed here.
 	Installer *packages.Installer
 	// InPlace takes the user's folders as they are, and not as the job first found them.

@@ -21,6 +21,7 @@ const maxReportedBytes = 8 << 20
 func (o *Outcome) Report(r *record.Record) *reprisev1.Rerun {
 	report := &reprisev1.Rerun{
 		RerunOf: r.Job.Id, State: o.State, Error: o.Error, Result: payloadOf(o.Result), CommandsMatched: uint32(o.Commands), Differs: o.differs(r),
+		TelemetryOmitted: o.Omitted,
 		Basis: &reprisev1.Basis{
 			Computed: "the script, here, with its output and result",
 			Read:     fmt.Sprintf("the outcomes of %d commands, the cluster's other answers, and the results of %d steps", o.Commands, o.StepsRead),
@@ -31,15 +32,19 @@ func (o *Outcome) Report(r *record.Record) *reprisev1.Rerun {
 			report.CommandsRecorded += uint32(r.Entries[i].Commands)
 		}
 	}
-	bytes := 0
 	for _, e := range o.Emitted {
-		if bytes += len(e.Name) + len(e.Value); bytes > maxReportedBytes {
-			report.TelemetryOmitted++
-		} else {
-			report.Telemetry = append(report.Telemetry, &reprisev1.Emitted{Name: e.Name, Kind: &reprisev1.Emitted_Value{Value: payloadOf(e.Value)}})
-		}
+		report.Telemetry = append(report.Telemetry, &reprisev1.Emitted{Name: e.Name, Kind: &reprisev1.Emitted_Value{Value: payloadOf(e.Value)}})
 	}
 	return report
+}
+
+// emit keeps only the values that a report has room for, since a script may emit without end.
+func (o *Outcome) emit(name string, value json.RawMessage) {
+	if o.emittedBytes += len(name) + len(value); o.emittedBytes > maxReportedBytes {
+		o.Omitted++
+	} else {
+		o.Emitted = append(o.Emitted, Emitted{name, value})
+	}
 }
 
 func payloadOf(value json.RawMessage) *reprisev1.Payload {

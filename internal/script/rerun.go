@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/script/process"
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -24,6 +25,8 @@ type RerunOptions struct {
 	Outputs string
 	// Debug, if set, runs the script under pdb.
 	Debug *Debug
+	// Time, unless it is 0, is how long the script may run.
+	Time time.Duration
 }
 
 // The values of Outcome.State.
@@ -42,15 +45,18 @@ type Outcome struct {
 	Difference *Difference
 	// Commands counts those whose outcomes were read from the record. A step's result is read too, unless the program or its arguments are new.
 	Commands, StepsRead, StepsComputed int
-	// Output includes the recorded lines of the steps that were read, and Emitted leaves out their values.
+	// Output and Emitted include what the steps that were read have on record. Omitted counts the values that are left out for their size.
 	Output  []record.Line
 	Emitted []Emitted
+	Omitted uint64
 	// Saved has the last file of each name, with those of steps that were read.
 	Saved map[string]record.File
 
 	// folder is where the script lay, and processes has the ids of its own.
 	folder    string
 	processes []int
+	// emittedBytes includes those of the values that found no room.
+	emittedBytes int
 }
 
 // Emitted is a value that a script passed to reprise.emit.
@@ -81,6 +87,9 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	if err != nil {
 		return Outcome{}, err
 	}
+	if o.Sandbox {
+		o.confine(r)
+	}
 	var (
 		printing sync.Mutex
 		output   []record.Line
@@ -91,14 +100,16 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		output = append(output, slices.DeleteFunc(lines, isPrompts)...)
 	})
 	h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs
-	if h.debugging, err = newDebugging(r, o.Debug); err != nil {
+	if h.debugging, err = newDebugging(r, b.Manifest.Main, o.Debug); err != nil {
 		return Outcome{}, err
 	}
 	if err := h.provideForRerun(ctx, python, &b.Manifest); err != nil {
 		return Outcome{}, err
 	}
 	defer h.packages.Release()
-	end, err := h.run(ctx, python, &b.Manifest, at)
+	limited, cancel := o.limit(ctx)
+	defer cancel()
+	end, err := h.run(limited, python, &b.Manifest, at)
 	if err == nil {
 		_, err = h.saveExecuted(ctx, b.Manifest.Main, end.Error)
 	}
@@ -111,7 +122,7 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		outcome.Saved[name] = *e.File
 	}
 	switch {
-	case errors.As(err, &outcome.Difference), errors.Is(err, errQuit):
+	case errors.As(err, &outcome.Difference), errors.Is(err, errQuit), errors.As(err, new(process.Exceeded)):
 		outcome.State, outcome.Error = Stopped, err.Error()
 	case err != nil:
 		return outcome, err

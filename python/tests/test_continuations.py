@@ -7,7 +7,7 @@ from contextlib import chdir
 import pytest
 from cluster import eventually
 from programs import SPELL
-from script_runs import angles, confirmed, job_of, printed
+from script_runs import angles, confirmed, job_of, logged, printed
 from test_sweeps import paid, slow  # noqa: F401
 
 # ruff: noqa: F811
@@ -167,3 +167,37 @@ def test_a_large_loan_drops_no_message_between_parts(client):
     job = client.submit(source=SCALES, parts=2)
     first = job.result(120)
     assert job.continue_with(source=SCALES).result(120) == first
+
+
+def test_a_continuation_names_each_file_that_may_get_lines_twice(client, scripts, go_on):
+    source = """
+        import sys
+        open("begun.csv", "w").write("header\\n")
+        for n in range(int(sys.argv[1])):
+            for name in "rows.csv", "begun.csv", f"own-{sys.argv[1]}.csv":
+                with open(name, "a") as file: file.write(f"{n}\\n")
+    """
+    first = scripts.run(source, "--", 2)
+    continued = go_on(first.job, "--", 3)
+    printed(client, continued.id)
+    (warning,) = (each["text"] for each in logged(client, continued.id, "script.output"))
+    assert "rows.csv may get lines twice" in warning and "first 4 bytes" in warning and "twice" not in first.stderr
+
+
+def test_a_borrowed_window_whose_time_has_passed_starts_now(client, scripts, go_on):
+    # The continuation borrows the time that the job has read.
+    # One that is taken, or late on a busy machine, is not the subject.
+    source = """
+        import datetime, sys, time
+        def book(make):
+            for lead in 2, 4, 8, 16, 32:
+                at = datetime.datetime.fromtimestamp(reprise.now() + lead, datetime.UTC)
+                try: return make(at), at.timestamp()
+                except reprise.DeviceError: pass
+        alone, first = book(lambda at: client.book("alpha/q0", 5, at=at))
+        (joint,), second = book(lambda at: client.book_together(["beta/q0"], 5, at=at))
+        if sys.argv[1:]:
+            time.sleep(max(0, first - time.time(), second - time.time()))
+            for theta, booked in enumerate([alone, joint]): booked.run(RABI, inputs=dict(theta=theta))
+    """
+    assert angles(client, go_on(scripts.run(source).job, "--", "measure").id) == [0, 1]

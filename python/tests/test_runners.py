@@ -683,3 +683,12 @@ def test_an_items_false_touches_no_other_option_or_word(grid, runner, tmp_path, 
     with researcher(grid, "parser") as client:
         sweep = client.map(script, [{"readout": False}, {"no_noise": True}])
         assert sweep.results(PATIENCE_S) == [[True, [], []], [True, ["--no-noise"], ["--no-noise"]]]
+
+
+def test_a_script_with_large_results_is_continued(grid, submit, tmp_path):
+    with researcher(grid, "gatherer") as client:
+        sweep = client.map(source="def main(args): return 'x' * 50000", items=[{}] * 25)
+        fit = submit("import reprise\nreprise.set_result(len(reprise.results()))", client=client, after=sweep)
+        assert fit.result(PATIENCE_S) == 25
+    again = grid.cli_json("rerun", fit.id, "--continue", "--no-sandbox", "--python", sys.executable)
+    assert again["result"] == 25

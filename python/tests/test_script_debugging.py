@@ -228,3 +228,16 @@ def test_a_person_at_a_terminal_edits_lines_and_outwaits_the_scripts_timeouts(sc
     terminal.kill(15)
     terminal.expect("reprise: ")
     assert termios.tcgetattr(terminal.child_fd)[3] & termios.ECHO
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_line_is_stopped_at_in_a_worker_that_was_not_forked(scripts, debug, method):
+    ran = scripts.run(f"""
+        import multiprocessing
+        def square(n):
+            return n * n
+        if __name__ == "__main__":
+            with multiprocessing.get_context({method!r}).Pool(1) as pool: print(pool.map(square, [2, 3]))
+    """)
+    said, report, shown = debug(ran.job, "p n\nc\np n\nc\n", "--at-line", PRELUDE_LINES + 3)
+    assert (said, report["state"]) == (["2", "3"], "succeeded") and "made no stop" not in shown

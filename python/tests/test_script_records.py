@@ -281,6 +281,8 @@ def test_a_value_follows_its_own_outcome_and_may_have_any_name(run, tmp_path):
     job = run("loop.py")
     assert [str(1000 + i) in job.why(name=f"shots{i}").steps[-1].text for i in range(8)] == [True] * 8
     assert [row["int"] for row in job.telemetry().to_pylist() if row["name"] == "session"] == list(range(8))
+    assert job.telemetry("session")["int"].to_pylist() == list(range(8))
+    assert job.why(name="session").steps[0].text == job.why(name="shots7").steps[0].text.replace("shots7", "session")
 
 
 def test_a_slip_inside_a_session_is_corrected_on_the_record(run, tmp_path):
@@ -305,3 +307,52 @@ def test_a_table_has_a_large_results_values_and_an_array_exports_none(cluster, c
     assert "-1.5" in cluster.cli("jobs", f"id = {job.id}", "--show", "result.energy")
     array = client.map(source="def main(args): emit('energy', 1)", items=[{}])
     assert "is an array" in cli("export", array.id, "--out", "values.jsonl", status=1).stderr
+    assert "is an array" in cli("logs", array.id).stderr
+
+
+def test_a_slip_that_a_script_got_over_is_corrected_on_the_record(run, tmp_path):
+    source = (
+        "import contextlib, reprise\n"
+        "for shots in 7, 8, 9:\n"
+        "    with contextlib.suppress(KeyError), reprise.connect().session() as session:\n"
+        "        counts = session.run('qubit q; bit c; c = measure q;', shots=shots).counts\n"
+        "        reprise.emit('shots', %s)\n"
+    )
+    (tmp_path / "slip.py").write_text(source % "counts[1]")
+    (tmp_path / "fixed.py").write_text(source % "sum(counts.values())")
+    fixed = run("slip.py").rerun(tmp_path / "fixed.py")
+    assert (fixed.state, fixed.result) == ("succeeded", {"shots": 9})
+    assert run("fixed.py").rerun(tmp_path / "slip.py").state == "succeeded"
+
+
+def test_a_rerun_has_the_values_of_saved_steps_and_counts_the_long_ones(cli, run, tmp_path):
+    (tmp_path / "fit.py").write_text(
+        "import reprise\n"
+        "@reprise.step\n"
+        "def fit(n): reprise.emit('loss', [n] * n)\n"
+        "fit(1), reprise.emit('half', 0.5), fit(2), fit(5000)\n"
+    )
+    job = run("fit.py")
+    again = last_json(cli("rerun", job.id, "--json"))
+    assert ([each["value"] for each in again["telemetry"]], again["telemetry_omitted"]) == ([[1], 0.5, [2, 2]], 1)
+    assert "left out for their size: 1" in cli("rerun", job.id).stderr
+
+
+@pytest.mark.parametrize(
+    ("greed", "flags", "limit"),
+    [
+        ("held = b'x' * (400 << 20)", ["--memory=200M"], "memory limit of 200 MiB"),
+        (
+            "open('/dev/shm/held', 'w').writelines(['x' * (1 << 20)] * 400)",
+            ["--memory=200M"],
+            "memory limit of 200 MiB",
+        ),
+        ("pass", ["--time=1s"], "time limit of 1s"),
+        ("os.system('for n in $(seq 1100); do sleep 600 & done')", [], "limit of 1024 processes"),
+    ],
+)
+def test_a_rerun_of_anothers_script_has_limits(cli, tmp_path, greed, flags, limit):
+    (tmp_path / "greedy.py").write_text(f"import os, time\nif not os.getenv('IS_JOB'): {greed}; time.sleep(600)\n")
+    job = last_json(cli("run", "greedy.py", "--as=stranger", "--json", IS_JOB="1"))["job"]
+    again = last_json(cli("rerun", job, "--json", *flags, status=1))
+    assert again["state"] == "stopped" and limit in again["error"]

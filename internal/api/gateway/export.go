@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/replay/evidence"
 	"github.com/reprise-grid/reprise/internal/replay/evidence/telemetry"
+	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
 const exportPieceBytes = 256 << 10
@@ -77,8 +78,8 @@ func (g *Gateway) ExportTelemetry(ctx context.Context, r *connect.Request[repris
 	}
 	defer g.door.release(caller, openReplays, 1)
 	slices.Sort(names)
-	unwanted := func(record *reprisev1.Record) bool {
-		_, named := slices.BinarySearch(names, record.GetTelemetry().GetName())
+	unwanted := func(each *reprisev1.Record) bool {
+		_, named := slices.BinarySearch(names, each.GetTelemetry().GetName())
 		return len(names) > 0 && !named
 	}
 	if len(names) == 0 && r.Msg.Job != 0 {
@@ -87,6 +88,13 @@ func (g *Gateway) ExportTelemetry(ctx context.Context, r *connect.Request[repris
 			return err
 		}
 		unwanted = telemetry.NotEmittedBy(job)
+	} else if own, err := g.emitsAsSessions(ctx, r.Msg.Job, names); err != nil {
+		return err
+	} else if own {
+		unnamed := unwanted
+		unwanted = func(each *reprisev1.Record) bool {
+			return unnamed(each) || each.GetTelemetry().GetName() == record.SessionsName && !record.IsEmitted(each.GetTelemetry())
+		}
 	}
 	pieces := &pieceWriter{send: func(offset uint64, data []byte) error {
 		return stream.Send(&reprisev1.ExportTelemetryResponse{Offset: offset, Data: data})
@@ -109,6 +117,26 @@ func (g *Gateway) ExportTelemetry(ctx context.Context, r *connect.Request[repris
 		return err
 	}
 	return table.Close()
+}
+
+// emitsAsSessions reports whether one of the names is that of the sessions' log, and a job's script has values of its own under it.
+func (g *Gateway) emitsAsSessions(ctx context.Context, id uint64, names []string) (emits bool, _ error) {
+	if id == 0 || !slices.Contains(names, record.SessionsName) {
+		return false, nil
+	}
+	job, err := unlessExpired(g.wholeJob(ctx, id))
+	if err != nil || record.ManifestOf(job.Spec) == nil {
+		return false, err
+	}
+	err = g.readLogs(ctx, records.Query{Request: &reprisev1.LogsRequest{Job: id, Kinds: []string{"telemetry"}}}, func(response *reprisev1.LogsResponse) error {
+		for _, block := range response.Blocks {
+			emits = emits || slices.ContainsFunc(block.Records, func(each *reprisev1.Record) bool {
+				return each.GetTelemetry().GetName() == record.SessionsName && record.IsEmitted(each.GetTelemetry())
+			})
+		}
+		return nil
+	})
+	return emits, err
 }
 
 // pieceWriter sends a file in pieces of bounded size.

@@ -24,20 +24,6 @@ func TestALateCopyOfAShareUndoesNoUnshare(t *testing.T) {
 	}
 }
 
-func TestADependentOfLargeResultsIsContinued(t *testing.T) {
-	knownbug.Fails(t, "the size of args_json is")
-	c, ctx := startCluster(t), t.Context()
-	array := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{
-		Source: "def main(args): return 'x' * 50000", ItemsJson: "[{}" + strings.Repeat(",{}", 24) + "]", Spec: &reprisev1.JobSpec{Array: new(reprisev1.Array)},
-	}))
-	failed := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: "def main(args): fail('a slip')", Spec: &reprisev1.JobSpec{After: []uint64{array.Id}}}))
-	must(c.operator.Wait(ctx, failed.Id))
-	corrected := &reprisev1.RerunRequest{Job: failed.Id, Source: "def main(args): return len(args['results'])"}
-	if _, err := c.operator.Continue(ctx, &reprisev1.ContinueRequest{Rerun: corrected}, nil); err != nil {
-		t.Error(err)
-	}
-}
-
 // A recovery or a restore forgets the change, unless the archive has its notice.
 func TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived(t *testing.T) {
 	knownbug.Fails(t, "it succeeds, though no archive has word of it")

@@ -52,7 +52,8 @@ func checkNames(what string, names []string, check func(what, name string) error
 
 func page(limit uint32) uint32 { return min(cmp.Or(limit, defaultPage), MaxPage) }
 
-func checkSubmission(req *reprisev1.SubmitRequest) error {
+// checkSubmission does not count so many bytes of the arguments as are taken over from a dependent.
+func checkSubmission(req *reprisev1.SubmitRequest, takenBytes int) error {
 	spec := req.Spec
 	var policy error
 	if _, known := reprisev1.OnFault_name[int32(spec.OnFault)]; !known {
@@ -68,12 +69,12 @@ func checkSubmission(req *reprisev1.SubmitRequest) error {
 		checkReaders("shared_with", spec.SharedWith), checkReaders("readable_by", spec.ReadableBy), checkTags(spec.Tags),
 		atMost("parts", spec.Parts, model.MaxParts),
 		atMost("millicores", spec.Millicores, cell.MaxMillicores), atMost("memory_mib", spec.MemoryMib, cell.MaxMemoryMiB),
-		checkArgs(spec.ArgsJson),
+		checkArgs(spec.ArgsJson, takenBytes),
 	)
 }
 
-func checkArgs(args string) error {
-	if err := atMost("the size of args_json", len(args), maxArgsBytes); err != nil || args == "" {
+func checkArgs(args string, takenBytes int) error {
+	if err := atMost("the size of args_json", len(args), maxArgsBytes+takenBytes); err != nil || args == "" {
 		return err
 	}
 	if !strings.HasPrefix(strings.TrimSpace(args), "{") {

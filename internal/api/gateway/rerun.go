@@ -144,14 +144,16 @@ func (g *Gateway) Rerun(ctx context.Context, r *connect.Request[reprisev1.RerunR
 
 func (g *Gateway) prepareRerun(ctx context.Context, r *reprisev1.RerunRequest) (*recorder, rerun.Program, error) {
 	program := rerun.Program{Filename: cmp.Or(r.Filename, "main.star"), Source: r.Source, ArgsJSON: strings.TrimPrefix(r.ArgsJson, "\uFEFF")}
-	if err := firstInvalid(atMost("the length of filename", len(program.Filename), maxFilenameBytes), checkArgs(program.ArgsJSON)); err != nil {
+	if err := firstInvalid(atMost("the length of filename", len(program.Filename), maxFilenameBytes)); err != nil {
 		return nil, program, err
 	}
 	recorder, err := g.newRecorder(ctx, r.Job)
-	if err == nil && record.ManifestOf(recorder.job.Spec) != nil {
-		err = refuse(connect.CodeFailedPrecondition, "job %d is a Python script's, which no journal node runs; use `reprise rerun %d` where its packages are", r.Job, r.Job)
+	if err != nil {
+		return nil, program, err
+	} else if record.ManifestOf(recorder.job.Spec) != nil {
+		return nil, program, refuse(connect.CodeFailedPrecondition, "job %d is a Python script's, which no journal node runs; use `reprise rerun %d` where its packages are", r.Job, r.Job)
 	}
-	return recorder, program, err
+	return recorder, program, firstInvalid(checkArgs(program.ArgsJSON, len(resultsOf(recorder.job))))
 }
 
 func (r *recorder) rerun(ctx context.Context, program rerun.Program) (rerun.Result, error) {

@@ -20,15 +20,11 @@ import (
 
 // nameSources gives a continuation the after of the job whose results it has taken over, and any job the faults of its ended sources.
 func (g *Gateway) nameSources(ctx context.Context, s *journalpb.Submit) error {
-	continues := s.Spec.Continues
-	if m := record.ManifestOf(s.Spec); m != nil && m.Given != "" {
-		continues = m.Continues
-	}
-	if continues != 0 && s.Plan == nil {
-		first, err := ifReadable(ctx, continues, g.wholeJob)
+	if s.Plan == nil {
+		first, err := g.takesResultsOf(ctx, s.Spec)
 		if err != nil {
 			return err
-		} else if taken := resultsOf(first); taken != "" && strings.HasSuffix(s.Spec.ArgsJson, taken[1:]) {
+		} else if first != nil {
 			s.Spec.After, s.Spec.AfterAny = first.Spec.After, first.Spec.AfterAny
 		}
 	}
@@ -43,6 +39,29 @@ func (g *Gateway) nameSources(ctx context.Context, s *journalpb.Submit) error {
 	slices.Sort(s.Inherits)
 	s.Inherits = slices.Compact(s.Inherits)
 	return nil
+}
+
+// takesResultsOf returns the dependent that a job continues, if its arguments end with that one's results, or else nil.
+func (g *Gateway) takesResultsOf(ctx context.Context, spec *reprisev1.JobSpec) (*reprisev1.Job, error) {
+	continues := spec.Continues
+	if m := record.ManifestOf(spec); m != nil && m.Given != "" {
+		continues = m.Continues
+	}
+	first, err := ifReadable(ctx, continues, g.wholeJob)
+	if taken := resultsOf(first); err != nil || taken == "" || !strings.HasSuffix(spec.ArgsJson, taken[1:]) {
+		return nil, err
+	}
+	return first, nil
+}
+
+// takenBytes returns how much of a continuation's arguments are its dependent's results, if they are too large without that excuse.
+func (g *Gateway) takenBytes(ctx context.Context, spec *reprisev1.JobSpec) (int, error) {
+	// No manifest is decoded that is over the limit by itself.
+	if len(spec.ArgsJson) <= maxArgsBytes || len(spec.ArgsJson)-len(listsOf(spec.ArgsJson)) > maxArgsBytes {
+		return 0, nil
+	}
+	first, err := g.takesResultsOf(ctx, spec)
+	return len(resultsOf(first)), err
 }
 
 // withLendersMark shows a continuation as untrusted if its source was marked after it began.

@@ -44,7 +44,10 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 	req.Filename = cmp.Or(req.Filename, "main.star")
 	req.Spec = cmp.Or(req.Spec, &reprisev1.JobSpec{})
 	req.Spec.ArgsJson = strings.TrimPrefix(req.Spec.ArgsJson, "\uFEFF")
-	if err := cmp.Or(checkKnownFields(req.Spec), checkSubmission(req), checkHosting(req.Spec)); err != nil {
+	takenBytes, err := g.takenBytes(ctx, req.Spec)
+	if err != nil {
+		return nil, err
+	} else if err := cmp.Or(checkKnownFields(req.Spec), checkSubmission(req, takenBytes), checkHosting(req.Spec)); err != nil {
 		return nil, err
 	}
 	if most := g.largestPartMiB; req.Spec.MemoryMib > most {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/study"
 	"github.com/reprise-grid/reprise/internal/platform/format"
 	script "github.com/reprise-grid/reprise/internal/script/record"
 )
@@ -44,9 +45,11 @@ func newLogsCommand() *cobra.Command {
 			}
 			request.Kinds = []string{"telemetry"}
 		}
+		isEmpty := true
 		err = r.api.Logs(ctx, &request, func(response *reprisev1.LogsResponse) error {
 			for _, block := range response.Blocks {
 				for _, record := range block.Records {
+					isEmpty = false
 					if err := write(out, block, record); err != nil {
 						return err
 					}
@@ -56,6 +59,10 @@ func newLogsCommand() *cobra.Command {
 		})
 		if request.Follow && errors.Is(err, context.Canceled) {
 			return nil // Ctrl-C is how following ends.
+		} else if err == nil && isEmpty && request.Job != 0 {
+			if job, err := r.api.Job(ctx, request.Job); err == nil && study.NeverRan(job) != "" {
+				r.note("Job %d %s.", job.Id, study.NeverRan(job))
+			}
 		}
 		return err
 	})

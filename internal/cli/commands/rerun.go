@@ -71,6 +71,9 @@ func (o *rerunOptions) rerunRequest(command *cobra.Command, job *reprisev1.Job) 
 	if o.debugs() {
 		return nil, fmt.Errorf("job %d is no Python script's; `reprise inspect %d` shows a Starlark program's variables", job.Id, job.Id)
 	}
+	if command.Flags().Changed("memory") || command.Flags().Changed("time") {
+		return nil, fmt.Errorf("--memory and --time are for Python scripts; a Starlark program has the limits of job %d", job.Id)
+	}
 	if o.program == "" || command.Flags().NArg() > 1 {
 		return nil, fmt.Errorf("job %d is no Python script's, so name the Starlark file with --program, and any arguments with --arg", job.Id)
 	}
@@ -172,7 +175,10 @@ func (p *printer) showRerun(r *reprisev1.Rerun) error {
 	}
 	text := fmt.Sprintf("This is a rerun on the recorded results of job %d, not that job. No device was used.\n\n", r.RerunOf)
 	if len(emitted) > 0 {
-		text += values.String() + more("", uint64(len(emitted))+r.TelemetryOmitted, shownValues, "values; --json lists up to 8 MiB of them") + "\n"
+		text += values.String() + more("", uint64(len(emitted)), shownValues, "values, which --json lists") + "\n"
+	}
+	if r.TelemetryOmitted > 0 {
+		text += fmt.Sprintf("Values left out for their size: %d.\n\n", r.TelemetryOmitted)
 	}
 	summary := new(table)
 	summary.detail("state", r.State)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,8 @@ type scriptOptions struct {
 	trusted, pdb            bool
 	commands                []string
 	debug                   script.Debug
+	memory                  mebibytes
+	limit                   time.Duration
 }
 
 func (o *scriptOptions) addScriptFlags(command *cobra.Command) {
@@ -42,6 +45,8 @@ func (o *scriptOptions) addScriptFlags(command *cobra.Command) {
 	// Lets another's script run where there is no bubblewrap, or write outside its folder. Off, as the script can then do all that
 	// you can: set it if you trust the job's owner. Gain not measured (journal/reading-scripts.md).
 	flags.BoolVar(&o.trusted, "no-sandbox", false, "run another's script with all your rights")
+	flags.Var(&o.memory, "memory", "what a script may use, such as 8G (default in a sandbox: most of what is free here, or twice its limit on a runner)")
+	flags.DurationVar(&o.limit, "time", 0, "how long a script may run (default in a sandbox: 24h, or twice as long as its job ran)")
 	// Stops a script for a person, and so is off: set it to look at its variables. It has no gain to measure (journal/debugging-scripts.md).
 	flags.BoolVar(&o.pdb, "pdb", false, "debug a script: stop at breakpoint(), at an exception, where the record ends, or else at its end")
 	flags.StringArrayVar(&o.commands, "at-command", nil, "as --pdb, and stop where the script sends the command of this `number` in \"reprise commands\"")
@@ -50,6 +55,8 @@ func (o *scriptOptions) addScriptFlags(command *cobra.Command) {
 		command.MarkFlagsMutuallyExclusive("unpack", "continue", name)
 	}
 	command.MarkFlagsMutuallyExclusive("unpack", "program")
+	command.MarkFlagsMutuallyExclusive("unpack", "continue", "memory")
+	command.MarkFlagsMutuallyExclusive("unpack", "continue", "time")
 	command.MarkFlagsMutuallyExclusive("unpack", "continue", "outputs")
 }
 
@@ -88,6 +95,7 @@ func (o *rerunOptions) scriptOfJob(ctx context.Context, r remote, job *reprisev1
 		return err
 	}
 	r.note("Job %d continues job %d. It borrows that job's outcomes while it asks the same, and then uses a device.", next.Id, job.Id)
+	r.note("It takes your files as they are now, so it may repeat lines or rows that job %d added to them.", job.Id)
 	return r.runScript(ctx, next, bundle, script.Options{Python: o.python, Installer: change.Installer})
 }
 
@@ -104,7 +112,10 @@ func isOwnEvidence(command *cobra.Command, job *reprisev1.Job) bool {
 
 // change says what is to run in place of the recorded script and arguments.
 func (o *rerunOptions) change(command *cobra.Command) (script.RerunOptions, error) {
-	change := script.RerunOptions{Options: script.Options{Python: o.python}, Program: o.program, Outputs: o.outputs}
+	change := script.RerunOptions{Options: script.Options{Python: o.python, MemoryMiB: int64(o.memory)}, Program: o.program, Outputs: o.outputs, Time: o.limit}
+	if o.limit < 0 {
+		return change, errors.New("--time cannot be negative")
+	}
 	if dash := command.ArgsLenAtDash(); dash > 0 {
 		change.Args = append([]string{}, command.Flags().Args()[dash:]...)
 	}

@@ -82,6 +82,16 @@ func (s *Session) findScriptsFate(ctx context.Context, job *reprisev1.Job, last 
 	return nil, nil
 }
 
+// findScriptsOwn returns the last wanted value that a script has emitted under the name of its sessions' log, or nil.
+func (s *Session) findScriptsOwn(ctx context.Context, job *reprisev1.Job, name string, through model.Epoch, wanted matcher) (*spot, error) {
+	if name != script.SessionsName || !isScript(job) {
+		return nil, nil
+	}
+	own := wanted
+	own.test = func(r *reprisev1.Record) bool { return wanted.test(r) && script.IsEmitted(r.GetTelemetry()) }
+	return s.findLast(ctx, job, nil, through, own)
+}
+
 // acrossScript goes from something that a script did to the last outcome that it had been sent. For any other record it returns nil.
 func (w *walk) acrossScript(at spot, t *reprisev1.Telemetry) (move, error) {
 	switch script.Decode(t).(type) {

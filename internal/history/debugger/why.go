@@ -94,7 +94,7 @@ func (s *Session) locate(ctx context.Context, job *reprisev1.Job, request *repri
 	}
 	if job.EndEpoch != 0 && wholeJob {
 		found, err = s.findEnd(ctx, job, part)
-	} else {
+	} else if found, err = s.findScriptsOwn(ctx, job, request.Name, through, wanted); found == nil && err == nil {
 		found, err = s.findLast(ctx, job, part, through, wanted)
 	}
 	if found == nil && err == nil {

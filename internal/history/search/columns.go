@@ -113,6 +113,9 @@ func (s *Search) addUnshown(passing, among *Places, t test, column func(field st
 	switch tag, isTag := strings.CutPrefix(t.field, "tags."); {
 	case inJSON(t.field):
 		passing.addPassing(column(skippedField), among, func(v value) bool { return within(t.field, string(v[1:])) })
+		for _, c := range s.ofWords[t.field] {
+			passing.addPassing(column(t.field), among, c.mayHoldForWord)
+		}
 		passing.addPassing(column(t.field), among, func(v value) bool { // Earlier releases stored a script's .5 as a text.
 			if v[0] != textKind || len(v) == 1 || v[1] > '9' {
 				return false

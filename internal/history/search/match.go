@@ -26,6 +26,8 @@ type Source interface {
 
 // Search is a query at work on one source. It is not safe for concurrent use.
 type Search struct {
+	// ofWords has the conditions that compare an argument with a text.
+	ofWords      map[string][]*condition
 	src          Source
 	alternatives [][]test
 	named        paths
@@ -42,7 +44,7 @@ type test struct {
 // In begins a search. An alternative's conditions on devices and settings must hold for one and the same use, and those on faults for one fault,
 // unless it names several.
 func (q Query) In(src Source) *Search {
-	s := &Search{src: src, named: paths{}}
+	s := &Search{src: src, named: paths{}, ofWords: map[string][]*condition{}}
 	for _, conditions := range q {
 		var tests []test
 		var ofDevice, ofFault []*condition
@@ -55,6 +57,9 @@ func (q Query) In(src Source) *Search {
 			default:
 				s.named.add(c.field)
 				tests = append(tests, test{c.field, c.holds})
+				if rootOf(c.field) == "args" && c.number == nil {
+					s.ofWords[c.field] = append(s.ofWords[c.field], c)
+				}
 			}
 		}
 		for _, group := range groupsOf(ofDevice) {
@@ -151,6 +156,15 @@ func (s *Search) faultMeets(id value, conditions []*condition) bool {
 	})
 }
 
+// wordOf returns the word of a script's command line that a number was read from, if a condition asks for that field's text.
+func (s *Search) wordOf(job *reprisev1.Job, field string, node gjson.Result) (word string, is bool) {
+	if node.Type != gjson.Number || s.ofWords[field] == nil {
+		return "", false
+	}
+	find(field, "args", gjson.Parse(scriptWords(job)), func(given gjson.Result) { word, is = given.Str, given.Type == gjson.String })
+	return word, is
+}
+
 // Matches reports whether the query finds a job, which may be abridged.
 func (s *Search) Matches(job *reprisev1.Job) bool {
 	values := map[string][]gjson.Result{}
@@ -167,7 +181,11 @@ func (s *Search) Matches(job *reprisev1.Job) bool {
 				s.named.walk(root, document(job, root), func(field string, node gjson.Result) { values[field] = append(values[field], node) })
 			}
 			for _, node := range values[to.field] {
-				to.leaf(node)
+				if word, is := s.wordOf(job, to.field, node); is {
+					to.put(to.buffer.word(word))
+				} else {
+					to.leaf(node)
+				}
 			}
 		} else if to.field == faultField && grid.OmitsFaults(job) {
 			to.put(nil)

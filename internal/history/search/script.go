@@ -13,7 +13,14 @@ import (
 
 // ScriptArgs returns a Python script's command line as a JSON object, or "" if the job is no script's or its arguments are left out.
 // `h2.xyz --max-rounds 20 --fast` becomes {"0": "h2.xyz", "max_rounds": 20, "fast": true}. An item that has its values with it is read from those.
-func ScriptArgs(job *reprisev1.Job) string {
+func ScriptArgs(job *reprisev1.Job) string { return scriptArgs(job, numberOrText) }
+
+// scriptWords is as ScriptArgs, but has each word as a text.
+func scriptWords(job *reprisev1.Job) string {
+	return scriptArgs(job, func(word string) any { return word })
+}
+
+func scriptArgs(job *reprisev1.Job, typed func(word string) any) string {
 	manifest := job.Spec.GetArgsJson()
 	if !strings.HasPrefix(manifest, `{"script":{"format":`) || gjson.Get(manifest, "script.format").Type != gjson.Number {
 		return ""
@@ -24,7 +31,7 @@ func ScriptArgs(job *reprisev1.Job) string {
 	if !item.IsObject() {
 		words = append(words, gjson.Get(manifest, "argv").Array()...)
 	}
-	readWords(args, words)
+	readWords(args, words, typed)
 	for name, value := range item.ForEach {
 		option := strings.ReplaceAll(name.Str, "-", "_")
 		if value.Type != gjson.Null || args[option] == nil { // A null adds no word, and so overrides none.
@@ -35,7 +42,7 @@ func ScriptArgs(job *reprisev1.Job) string {
 	return string(text)
 }
 
-func readWords(args map[string]any, words []gjson.Result) {
+func readWords(args map[string]any, words []gjson.Result, typed func(word string) any) {
 	option, position, ended := "", 0, false
 	for _, word := range words {
 		_, notNumber := strconv.ParseFloat(word.Str, 64)
@@ -57,7 +64,7 @@ func readWords(args map[string]any, words []gjson.Result) {
 	}
 }
 
-func typed(word string) any {
+func numberOrText(word string) any {
 	if number, is := usertext.Number(word); is {
 		return number
 	}

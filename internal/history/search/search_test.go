@@ -153,3 +153,16 @@ func TestAnItemsTextStaysText(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAScriptsWordIsFoundByItsTextAndByItsNumber(t *testing.T) {
+	script := &reprisev1.Job{Id: 1, Spec: &reprisev1.JobSpec{ArgsJson: `{"script":{"format":3,"args":["--state","10","--r=1.50"]},"item":{"n":7}}`}}
+	for text, want := range map[string]bool{
+		`args.state = "10"`: true, `args.state != "10"`: false, `args.state = "10.0"`: false, "args.state = 10.0": true, "args.state ~ 0": true,
+		`args.r = "1.50"`: true, `args.r = "1.5"`: false, `args.r = "1.50" and args.r = 1.5 and args.r < 2`: true, `args.r != "x" and args.r != 1.5`: false,
+		`args.n = "7"`: false, "args.n = 7": true,
+	} {
+		if query, err := search.Parse([]string{text}, now); err != nil || finds(t, query, script) != want {
+			t.Errorf("`%s` is not %v: %v", text, want, err)
+		}
+	}
+}

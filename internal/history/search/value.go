@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/reprise-grid/reprise/internal/platform/usertext"
 )
 
 // value is a kind, and then a text, or a number's 8 bytes. An integer that those may have rounded also has its digits.
@@ -17,6 +19,11 @@ type value []byte
 
 // A list or an object is only a wholeKind.
 const textKind, numberKind, wholeKind, numberBytes = 't', 'n', 'w', 1 + 8
+
+// A wordKind is a script's argument that reads as a number, and so is a text as well. A column has only its number.
+const wordKind = 'a'
+
+func (v value) word(text string) value { return append(append(v[:0], wordKind), text...) }
 
 func (v value) text(text string) value { return append(append(v[:0], textKind), text...) }
 
@@ -65,8 +72,12 @@ func (c *condition) holds(v value) bool {
 	switch {
 	case c.operator == 0:
 		return true
-	case v[0] == textKind:
+	case v[0] == textKind, v[0] == wordKind && c.number == nil:
 		return c.holdsForText(v[1:])
+	case v[0] == wordKind:
+		written, _ := usertext.Number(string(v[1:]))
+		x, _ := written.Float64() // It was read as one before.
+		return c.holds(value(nil).number(x, string(written)))
 	case c.number == nil || v[0] == wholeKind:
 		return c.operator == unequal
 	}
@@ -81,6 +92,15 @@ func (c *condition) holds(v value) bool {
 		return c.operator.allows(v.integer().Cmp(c.number.integer()))
 	}
 	return c.operator&equal != 0
+}
+
+// mayHoldForWord reports whether a word that a column has as a number may meet the condition by its text.
+func (c *condition) mayHoldForWord(v value) bool {
+	if v[0] != numberKind || c.number != nil || c.operator != equal {
+		return v[0] == numberKind && c.number == nil
+	}
+	x, err := strconv.ParseFloat(string(c.text), 64)
+	return err == nil && x == v.float()
 }
 
 func (c *condition) holdsForText(text []byte) bool {

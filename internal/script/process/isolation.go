@@ -51,9 +51,11 @@ func PrepareIsolation(ctx context.Context) error { return prepareSandbox(ctx, no
 // temporary are the folders in which any program expects to write. Python's locks between processes lie in the second.
 var temporary = []string{"/tmp", "/dev/shm"}
 
-// scratch lists the folders in which an isolated script can write. They lie in memory, so it cannot fill a node's disk.
+// scratch lists the folders in memory in which a confined script can write. An isolated one has no other, so it cannot fill a node's disk.
 func (s *Script) scratch() []string {
-	if s.Isolation == nil {
+	if s.Sandbox {
+		return temporary
+	} else if s.Isolation == nil {
 		return nil
 	}
 	return append(slices.Clone(temporary), s.Dir)

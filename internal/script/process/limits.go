@@ -43,7 +43,7 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		all := family(root)
 		last = &look{time.Now(), all, statsOf(all)}
 		resident, stopped := kilobytes(all, "status", "VmRSS:")
-		if held := pace.hold(last); held || !stopped {
+		if held := s.Cores > 0 && pace.hold(last); held || !stopped {
 			stoppedFor = 0
 		}
 		files, left := s.scratchKilobytes(all)+descriptorsKilobytes(all)+s.SystemV.kilobytes(), s.MemoryMiB<<10-(asked.bytes.Load()+s.recordBytes())>>10
@@ -57,7 +57,7 @@ func (s *Script) watch(ctx context.Context, root int, asked *requests) error {
 		case len(all) > maxProcesses:
 			return Exceeded(fmt.Sprintf("the script passed the limit of %d processes", maxProcesses))
 		case resident > left:
-			return Exceeded(fmt.Sprintf("the script passed its memory limit of %d MiB, with %d MiB of files and %d MiB of requests and outcomes; submit it with a higher --memory",
+			return Exceeded(fmt.Sprintf("the script passed its memory limit of %d MiB, with %d MiB of files and %d MiB of requests and outcomes; give it a higher --memory",
 				s.MemoryMiB, files>>10, s.recordBytes()>>20))
 		case time.Duration(stoppedFor)*watchEvery > longestStop:
 			return errors.New("its script was stopped by a signal")

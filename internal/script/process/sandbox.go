@@ -3,6 +3,11 @@ package process
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 // ErrNoSandbox marks a machine on which a script cannot be confined.
@@ -27,5 +32,19 @@ func (p *Python) sandbox(ctx context.Context, s *Script, scratch string) (prefix
 		mounts = append(mounts, []string{"--tmpfs", folder})
 	}
 	prefix = i.view(p, s, append(mounts, []string{"--bind", s.Dir, s.Dir}, []string{"--bind", scratch, scratch}))
+	if PrepareIsolation(ctx) == nil { // An older bubblewrap cannot.
+		prefix = append(prefix, noMounts...)
+	}
 	return append(prefix, "--chdir", s.Dir, "--"), append(i.environment(p), "HOME="+scratch, "TMPDIR="+scratch), nil
+}
+
+// SpareMiB is the memory that a script can take without starving this machine: three quarters of what is available.
+func SpareMiB() int64 {
+	available := int64(math.MaxInt64)
+	_, rest, _ := strings.Cut(procFile("meminfo"), "\nMemAvailable:")
+	_, _ = fmt.Sscan(rest, &available) // It is in kilobytes, and only Linux has a sandbox.
+	if bytes, err := memlimit.FromCgroup(); err == nil {
+		available = min(available, int64(bytes>>10))
+	}
+	return max(available>>10*3/4, 1)
 }

@@ -83,6 +83,8 @@ def pass_on(script, id, key, request, tag):
         send(session["pids"][key], request, tag = tag, origin = script["origin"])
         return
     session["early"].append((key, request, tag, script["origin"]))
+    if session["borrowed"] and (session["args"].get("at") or math.inf) < now() + RECLAIM_LEAD:
+        session["args"]["at"] = None
     if "together" not in session["args"] or all(["close" in each[1] for each in session["early"]]):
         start_serving(script, id, [None] * len(session["args"].get("together", [{}])))
     elif len(session["early"]) == 1:
@@ -97,9 +99,15 @@ def turn_away(script, request, tag):
             reply(script["origin"], dict(index = request["first"] + i, total = request["total"], label = None, error = "closed"), tag = tag)
 
 def give_again(script, id, body, tag):
-    """The session keeps the device of a borrowed outcome or window, as the script may have calibrated for that one."""
+    """The session keeps the device of a borrowed outcome or window, as the script may have calibrated for that one.
+
+    A borrowed window whose stated time has passed starts when it is needed.
+    """
     reply(script["origin"], body, tag = tag)
-    args = script["sessions"].get(id, {}).get("args", {})
+    session = script["sessions"].get(id, {})
+    args = session.get("args", {})
+    if not body.get("error"):
+        session["borrowed"] = True
     device = body.get("window", body).get("device")
     if device and args.get("move") == False and not body.get("error"):
         args["device"] = device
@@ -110,7 +118,7 @@ def take(script, m):
         sleep(script["safe_at"] - now())
         script["beat"] = now() + BEAT
     if "open" in value:
-        script["sessions"][value["session"]] = dict(args = value["open"], pids = [], early = [], closed = [])
+        script["sessions"][value["session"]] = dict(args = value["open"], pids = [], early = [], closed = [], borrowed = False)
     if "commands" in value.get("request", {}):  # as text, they take a fraction of the memory
         date(value["request"])
         value["request"]["commands"] = json.encode(value["request"]["commands"])

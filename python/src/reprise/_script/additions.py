@@ -3,6 +3,9 @@
 rows.py does so for text files. For any other way of adding, a resume can only stop or warn.
 The user's cache has a note for each such file: its size when the job first added to it, and the last start that did.
 A mark beside it says that steps add to the file. A resume skips those, so the size then shows nothing.
+
+A continuation takes the files as they are, and only the script knows what it makes of their old lines.
+So its user is told where the new ones begin.
 """
 
 import builtins
@@ -43,6 +46,7 @@ class _Opening(threading.local):
 
 
 _opening = _Opening()
+_continued: set[str] = set()
 
 
 def _note_of(path: str) -> Path:
@@ -119,6 +123,26 @@ def _check(given: str, *, adds: bool, empties: bool) -> None:
     note.write_text(json.dumps([first, host.START]))
 
 
+def _tell_of_old_lines(given: str) -> None:
+    if (path := os.path.realpath(given)) in _continued:
+        return
+    _continued.add(path)
+    old, it = host.SETTING["continues"], version_of(path)
+    if it and it.is_file and it.size and it.modified < old["since"]:
+        text = (
+            f"{given} may get lines twice: this job starts from the script's first line, and adds to that file. "
+            f"Its first {it.size} bytes were there before, with any lines that job {old['job']} added."
+        )
+        host.tell("remark", name=text.encode(errors="replace").decode())
+
+
+def _audit_continuation(event: str, args: tuple[Any, ...]) -> None:
+    if event == "open" and not looking.is_on and args[2] & os.O_APPEND and not args[2] & os.O_TRUNC:
+        with suppress(OSError, ValueError), unwatched():
+            for given in changed_by(event, args):
+                _tell_of_old_lines(given)
+
+
 def _audit(event: str, args: tuple[Any, ...]) -> None:
     if event in EVENTS and not looking.is_on:
         with suppress(OSError, ValueError), unwatched():  # The call itself says what is wrong with it.
@@ -150,6 +174,8 @@ def _open(open_file: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
 
 
 def install() -> None:
+    if host.SETTING.get("continues"):
+        sys.addaudithook(_audit_continuation)
     if not STORE or names.SETTING["in_place"]:
         return
     with suppress(OSError), unwatched(), _CHANGES.open() as changes:

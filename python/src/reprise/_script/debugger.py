@@ -316,13 +316,16 @@ def _misses_cells(notebook: Path, place: str) -> str:
     return f"cell {cell} ends at line {length}; count only code cells, from 1" if int(line) > length else ""
 
 
-def begin(path: Path) -> None:
+def begin(path: Path, *, is_first: bool = True) -> None:
+    """The script's first process says what is wrong with a line."""
     global _script
     _script, debugger = path, _debugger()
     for line in ASKED["lines"] or ():
         debugger.stdout = said = io.StringIO()
         debugger.do_break(line if ":" in line.partition(",")[0] else f"{path}:{line}")
         debugger.stdout = debugger.console
+        if not is_first:
+            continue
         if host.is_cell(f"{path}[]") and (problem := _misses_cells(path, line.partition(",")[0])):
             host.tell("quit", name=f"--at-line {line}: {problem}")
         elif not said.getvalue().startswith("Breakpoint"):

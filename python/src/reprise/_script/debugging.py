@@ -34,6 +34,12 @@ def begin(path: Path) -> None:
         _debugger().begin(path)
 
 
+def join(folder: str) -> None:
+    """Comes before a spawned process imports the script. Unlike a forked one, it has no breakpoints yet."""
+    if ASKED:
+        _debugger().begin(Path(folder, ASKED["main"]), is_first=False)
+
+
 def follow() -> None:
     """Comes before a thread or a task."""
     if ASKED:

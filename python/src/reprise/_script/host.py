@@ -118,6 +118,8 @@ def ask_now(op: str, what: object, place: tuple[str, int] | None, **fields: Any)
     text = "" if what is None else encode_json(what, allow_nan=True)
     identity: Json = {"ask": text[:_ASK_LENGTH], "hash": hashlib.sha256(text.encode()).hexdigest()}
     response = tell(op, strand=name, position=position, line=line(), **identity, **fields)
+    if "shift" in response:
+        strand().skip("request", response["shift"])
     tag = position + 1 if name == MAIN else int.from_bytes(digest(f"{name}#{position}")[:8]) >> 2 | 1 << 62
     return Asked(tag, response.get("answer"), response.get("replies", []), response.get("file", {}).get("sha256"))
 

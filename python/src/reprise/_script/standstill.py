@@ -1,6 +1,7 @@
 """Stops a script's clocks while a person is at the debugger's prompt, so that no timeout passes meanwhile."""
 
 import mmap
+import os
 import queue
 import struct
 import threading
@@ -8,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 from .hooks import wrap
@@ -15,8 +17,10 @@ from .hooks import wrap
 _LOOK_S = 0.05
 _monotonic = time.monotonic
 _TIMES = struct.Struct("dd")
-_shared = mmap.mmap(-1, _TIMES.size)
-"""Has the seconds of all earlier stops, and the start of the present one or 0. Forked processes share it."""
+with Path(os.environ["REPRISE_SCRIPT_SOCKET"]).with_name("standstill").open("a+b") as _file:
+    _file.truncate(_TIMES.size)
+    _shared = mmap.mmap(_file.fileno(), _TIMES.size)
+    """Has the seconds of all earlier stops, and the start of the present one or 0. All processes share it."""
 
 
 def _stood(now: float) -> float:

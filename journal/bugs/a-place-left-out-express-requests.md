@@ -6,8 +6,8 @@
 
 **Cause.** The estimate looked only at projects that had used less.
 
-**Fix.** From semantics 5, the place counts them.
+**Fix.** From semantics 5, the place counts them. The likely start, which is not logged, adds their time under any semantics.
 
 **Test.** `TestAheadCountsTheExpressRequestsOfAHeavierProject`.
 
-**What is left.** The likely start leaves out their minute or less each. The place still counts requests that wait for quota.
+**What is left.** The place still counts requests that wait for quota. It comes from sums over the queue, which knows no quota, and is logged.

@@ -8,7 +8,7 @@ const maxWeighed = 32
 // Ahead counts the requests that are expected to start before one, by the rule that puts them first.
 type Ahead struct {
 	OtherProjects, SameProject, Own int
-	// Work is the device time that they are likely to take.
+	// Work is the device time that they and the Express ones are likely to take.
 	Work model.Time
 	// Express counts those of heavier projects that pass it all the same. They are not in the rest.
 	Express int
@@ -33,12 +33,12 @@ func (q *Queue) Ahead(r *Request, lines []*Line) Ahead {
 			colleagues = colleagues.plus(e.passing(l, s.members, user, own.workMs))
 		}
 	}
-	e.overtaking = 0
+	e.overtaking = summary{}
 	for _, l := range lines {
 		others = others.plus(e.passing(l, l.projects, user.project, own.workMs+colleagues.workMs))
 	}
-	workMs := min(model.Time(own.workMs+colleagues.workMs+others.workMs), forever/2/millisecond)
-	return Ahead{others.count, colleagues.count, own.count, workMs * millisecond, e.overtaking}
+	workMs := min(model.Time(own.workMs+colleagues.workMs+others.workMs+e.overtaking.workMs), forever/2/millisecond)
+	return Ahead{others.count, colleagues.count, own.count, workMs * millisecond, e.overtaking.count}
 }
 
 type estimate struct {
@@ -46,12 +46,17 @@ type estimate struct {
 	request *Request
 	express bool
 	weighed int
-	// overtaking counts the express requests of accounts that are not below the level.
-	overtaking int
+	// overtaking has the count and the work of the express requests of accounts that are not below the level.
+	overtaking summary
 }
 
 func (e *estimate) weigh(workMs int64) float64 {
 	return float64(float64(workMs) * float64(millisecond) * e.weight)
+}
+
+// expressWorkMs takes each of so many express requests among these to be of their mean length, as far as it may be.
+func (s summary) expressWorkMs(count int) int64 {
+	return int64(count) * min(s.workMs/int64(max(s.count, 1)), int64(expressLength/millisecond))
 }
 
 // passing returns the count and the work of the requests that others among some seats get in, while an account does some work.
@@ -62,6 +67,7 @@ func (e *estimate) passing(l *Line, seats *tree[*seat], self *Account, workMs in
 	}
 	sum := seats.front(below)
 	overtaking := seats.sum().express - sum.express
+	heavier := summary{count: seats.sum().count - sum.count, workMs: seats.sum().workMs - sum.workMs}
 	leaveOut := func(s *seat, count int) {
 		sum.count, sum.workMs = sum.count-count, sum.workMs-s.node.own.workMs/int64(s.node.own.count)*int64(count)
 	}
@@ -70,11 +76,13 @@ func (e *estimate) passing(l *Line, seats *tree[*seat], self *Account, workMs in
 		sum.express -= s.node.own.express
 	} else if seated {
 		overtaking -= s.node.own.express
+		heavier.count, heavier.workMs = heavier.count-s.node.own.count, heavier.workMs-s.node.own.workMs
 	}
 	if e.express {
-		return summary{count: sum.express, workMs: int64(sum.express) * min(sum.workMs/int64(max(sum.count, 1)), int64(expressLength/millisecond))}
+		return summary{count: sum.express, workMs: sum.expressWorkMs(sum.express)}
 	}
-	e.overtaking += overtaking
+	e.overtaking.count += overtaking
+	e.overtaking.workMs += heavier.expressWorkMs(overtaking)
 	seats.visit(sieve{length: forever}, func(s *seat) bool {
 		if !below(s) || e.weighed == maxWeighed {
 			return false

@@ -145,7 +145,7 @@ func TestAheadCountsTheExpressRequestsOfAHeavierProject(t *testing.T) {
 	long, short := &queue.Request{Length: 100 * second, Least: 100 * second}, &queue.Request{Length: second, Least: second, Since: 1}
 	q.Add(&line, q.User("lab", "ada"), long)
 	q.Add(&line, q.User("big", "cy"), short)
-	if a := q.Ahead(long, []*queue.Line{&line}); !short.Before(long) || a != (queue.Ahead{Express: 1}) {
+	if a := q.Ahead(long, []*queue.Line{&line}); !short.Before(long) || a != (queue.Ahead{Express: 1, Work: a.Work}) || a.Work/second != 1 {
 		t.Errorf("the long one is told %+v", a)
 	}
 	if a := q.Ahead(short, []*queue.Line{&line}); a != (queue.Ahead{}) {

@@ -5,4 +5,4 @@
 - **Cause.** The check read segments, and not the tail of a [stalled lane](../stalled-lanes.md).
 - **Fix.** It reads each tail that a restore would take.
 - **Test.** `TestTheCheckOfAnArchiveReadsItsTails`.
-- **Limit.** Nothing names a tail, so one that is deleted is not missed. The restore then says what it gives up.
+- **Then.** A tail that was deleted [still passed](the-check-of-an-archive-missed-no-tail.md).

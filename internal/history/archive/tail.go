@@ -13,12 +13,15 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
@@ -185,13 +188,24 @@ func (a *Archive) readTail(ctx context.Context, lane model.LaneID, t tailObject,
 	return nil
 }
 
-// checkTail reads the best tail that follows so many of a lane's segments, if there is one.
-func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, segments uint64) error {
-	last, err := a.BestTail(ctx, lane, segments)
-	if err == nil && last != nil {
-		err = a.Tail(ctx, lane, segments, last, nil)
+// checkTail reads the best tail that follows a lane's segments. Nothing names a tail, so one is missed by what rests on it:
+// the control lane has stopped hashing, and its last hashes are of epochs that those segments lack. Time alone also leaps at a restart.
+func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, extent []uint64, topology *journalpb.Topology) error {
+	last, err := a.BestTail(ctx, lane, extent[lane])
+	if err != nil || int(lane) >= len(topology.GetLanes()) {
+		return err
+	} else if last != nil {
+		return a.Tail(ctx, lane, extent[lane], last, nil)
 	}
-	return err
+	control, err := a.endOf(ctx, model.ControlLane, extent[model.ControlLane])
+	end, unread := a.endOf(ctx, lane, extent[lane])
+	reached, hashed := max(end.GetEpoch(), topology.Lanes[lane].AfterEpoch), control.GetChainedEpoch()
+	if err = cmp.Or(err, unread); err != nil || reached >= hashed || control.Epoch <= hashed+index.StalledEpochs ||
+		time.Duration(control.Time-a.hashedEnd(ctx, extent, control).Time) <= leastOverhang {
+		return err
+	}
+	return fmt.Errorf("archive %s %w: it has lane %d only through epoch %d, and the hashes through %d; the lane stalled, and its tail was deleted or has not been archived, "+
+		"so a restore may give up what came later", a.location, ErrPartial, lane, reached, hashed)
 }
 
 // newChecksum is index.Checksum for a stream.

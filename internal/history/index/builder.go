@@ -24,8 +24,8 @@ const (
 	// needs that epoch in every lane, so the signs are those that all see: an epoch too short for an idle cluster, or a leap of the chain.
 	stirredAge, shortEpoch = model.Time(5 * time.Second), model.Time(375 * time.Millisecond)
 	leapEpochs             = 4
-	// While a lane is stalled the chain stands still, and in the end every epoch is long. So a chain that is stalledEpochs behind is a sign too.
-	stalledEpochs = 32
+	// While a lane is stalled the chain stands still, and in the end every epoch is long. So a chain that is StalledEpochs behind is a sign too.
+	StalledEpochs = 32
 	// maxListedCheckpoints keeps a summary within its row. A segment ends at each
 	// checkpoint, so it seldom completes more than one.
 	maxListedCheckpoints = 8
@@ -118,7 +118,7 @@ func (b *builder) endsBefore(entry []byte) bool {
 func isStirred(previous, seal model.Seal) bool {
 	inForce := rules.Of(seal)
 	return inForce.ArchivesSoon() && (seal.Time-previous.Time < shortEpoch || seal.Chained > previous.Chained+leapEpochs) ||
-		inForce.ArchivesUnverified() && seal.Epoch > seal.Chained+stalledEpochs
+		inForce.ArchivesUnverified() && seal.Epoch > seal.Chained+StalledEpochs
 }
 
 func isSeal(in *model.Input) bool { return in.Kind == model.KindSeal || in.Kind == model.KindMarker }

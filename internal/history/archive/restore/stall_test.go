@@ -18,6 +18,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
+	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
@@ -281,8 +282,12 @@ func TestARestoredClusterIsRestoredWholeBeforeItHasArchivedTheStallAgain(t *test
 
 func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
 	t.Parallel()
-	s := beginStall(t, 2, func(*stall) {})
-	tails := s.awaitTails()
+	s := beginStall(t, 2, func(s *stall) { s.stir(stalledLane) })
+	tails, kept := s.awaitTails(), s.OpenArchive()
+	historytest.Eventually(t, "the archive of a long stall", func() bool {
+		last, _ := kept.Last(t.Context(), model.ControlLane)
+		return last.GetEnd().GetEpoch() > last.GetEnd().GetChainedEpoch()+index.StalledEpochs
+	})
 	s.Stop(s.Nodes()...)
 	noError(t, check(t, s.ArchiveLocation()))
 	for _, tail := range tails {
@@ -290,6 +295,13 @@ func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
 	}
 	if err := check(t, s.ArchiveLocation()); !archive.IsLoss(err) || !strings.Contains(err.Error(), ".tail-") {
 		t.Errorf("with a damaged tail: %v", err)
+	}
+	// A segment may have ended with the last epoch that was hashed, and would need no tail.
+	last, err := kept.Last(t.Context(), stalledLane)
+	noError(t, err)
+	s.unarchive(stalledLane, last.Number)
+	if err := check(t, s.ArchiveLocation()); !errors.Is(err, archive.ErrPartial) || !strings.Contains(err.Error(), "its tail was deleted") {
+		t.Errorf("without a tail: %v", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -87,9 +88,6 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 	if err != nil {
 		return Outcome{}, err
 	}
-	if o.Sandbox {
-		o.confine(r)
-	}
 	var (
 		printing sync.Mutex
 		output   []record.Line
@@ -99,7 +97,9 @@ func Rerun(ctx context.Context, r *record.Record, o RerunOptions) (Outcome, erro
 		defer printing.Unlock()
 		output = append(output, slices.DeleteFunc(lines, isPrompts)...)
 	})
-	h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs
+	if h.changed, h.outputs.folder = o.Program != "" || o.Args != nil, o.Outputs; o.Sandbox {
+		h.options.MemoryMiB, o.Time = cmp.Or(o.MemoryMiB, h.defaultMemoryMiB()), cmp.Or(o.Time, h.defaultTime(o.Debug))
+	}
 	if h.debugging, err = newDebugging(r, b.Manifest.Main, o.Debug); err != nil {
 		return Outcome{}, err
 	}

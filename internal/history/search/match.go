@@ -156,18 +156,21 @@ func (s *Search) faultMeets(id value, conditions []*condition) bool {
 	})
 }
 
-// wordOf returns the word of a script's command line that a number was read from, if a condition asks for that field's text.
-func (s *Search) wordOf(job *reprisev1.Job, field string, node gjson.Result) (word string, is bool) {
-	if node.Type != gjson.Number || s.ofWords[field] == nil {
-		return "", false
-	}
-	find(field, "args", gjson.Parse(scriptWords(job)), func(given gjson.Result) { word, is = given.Str, given.Type == gjson.String })
-	return word, is
+// wordsOf returns the words of a script's command line that the query names.
+func (s *Search) wordsOf(job *reprisev1.Job) map[string]string {
+	words := map[string]string{}
+	s.named.walk("args", gjson.Parse(scriptWords(job)), func(field string, node gjson.Result) {
+		if node.Type == gjson.String {
+			words[field] = node.Str
+		}
+	})
+	return words
 }
 
 // Matches reports whether the query finds a job, which may be abridged.
 func (s *Search) Matches(job *reprisev1.Job) bool {
 	values := map[string][]gjson.Result{}
+	var words map[string]string
 	fill := func(to *sink) {
 		if name, isTag := strings.CutPrefix(to.field, "tags."); isTag {
 			if text, has := job.Spec.GetTags()[name]; has {
@@ -181,7 +184,10 @@ func (s *Search) Matches(job *reprisev1.Job) bool {
 				s.named.walk(root, document(job, root), func(field string, node gjson.Result) { values[field] = append(values[field], node) })
 			}
 			for _, node := range values[to.field] {
-				if word, is := s.wordOf(job, to.field, node); is {
+				if words == nil && node.Type == gjson.Number && s.ofWords[to.field] != nil {
+					words = s.wordsOf(job)
+				}
+				if word, is := words[to.field]; is && node.Type == gjson.Number {
 					to.put(to.buffer.word(word))
 				} else {
 					to.leaf(node)

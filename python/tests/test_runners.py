@@ -685,7 +685,8 @@ def test_an_items_false_touches_no_other_option_or_word(grid, runner, tmp_path, 
         assert sweep.results(PATIENCE_S) == [[True, [], []], [True, ["--no-noise"], ["--no-noise"]]]
 
 
-def test_a_script_with_large_results_is_continued(grid, submit, tmp_path):
+def test_a_script_with_large_results_is_continued(grid, submit, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     with researcher(grid, "gatherer") as client:
         sweep = client.map(source="def main(args): return 'x' * 50000", items=[{}] * 25)
         fit = submit("import reprise\nreprise.set_result(len(reprise.results()))", client=client, after=sweep)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"

@@ -89,11 +89,11 @@ func callAny[Req, Res any](ctx context.Context, c *Client, apis []API, nodes []s
 		case <-launch.C:
 			endpoint, wait := course.next()
 			if launch.Reset(wait); endpoint >= 0 {
-				go func() {
+				c.hands.Go(func() {
 					began := time.Now()
 					response, err := method(apis[endpoint], attempts, request(c, req))
 					answers <- answer{endpoint, time.Since(began), response, err}
-				}()
+				})
 			}
 		case a := <-answers:
 			if course.ended(a.endpoint, a.took, a.err); a.err == nil {

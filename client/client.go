@@ -14,6 +14,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/platform/apidial"
+	"github.com/reprise-grid/reprise/internal/platform/hands"
 )
 
 const (
@@ -43,6 +44,8 @@ type Client struct {
 	waiting func(reason string)
 	// newSince is set for a submission whose request id is new.
 	newSince string
+	// hands make the attempts at calls. Only a session's own client has any.
+	hands *hands.Hands
 }
 
 // cluster is what the clients that derive from one New share.

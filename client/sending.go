@@ -45,7 +45,11 @@ func (s *Session) recruit() {
 			wait = max(wait, time.Until(s.releasedAt.Add(returnWithin)))
 		}
 		s.requests, s.starting = s.requests+1, true
-		s.tasks.Go(func() { s.request(wait) })
+		s.tasks.Add(1)
+		s.client.hands.Go(func() {
+			defer s.tasks.Done()
+			s.request(wait)
+		})
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/platform/hands"
 )
 
 const (
@@ -154,9 +155,10 @@ func (c *Client) ResumeSession(ctx context.Context, name string, onReply func(*r
 func (s *Session) Name() string { return s.name }
 
 func (c *Client) openSession(ctx context.Context, name string, resumed bool, onReply func(*reprisev1.Reply), named []uint64) (*Session, error) {
-	s := &Session{client: c, name: name, named: slices.Clone(named), resumed: resumed, streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
+	s := &Session{client: new(*c), name: name, named: slices.Clone(named), resumed: resumed, streams: map[uint64]map[uint32]*partStream{}, sending: map[*partStream]bool{}}
 	s.room.L, s.returned, s.resting = &s.mu, make(chan struct{}, 1), map[uint32][]*partStream{}
 	s.ctx, s.close = context.WithCancelCause(inOneHistory(context.WithoutCancel(ctx)))
+	s.client.hands = hands.New(s.ctx)
 	if onReply != nil {
 		if err := s.listen(ctx, onReply); err != nil {
 			s.Close()

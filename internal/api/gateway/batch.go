@@ -17,6 +17,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/platform/hands"
 )
 
 const (
@@ -50,13 +51,11 @@ type openCalls struct {
 	// unanswered counts the results that are still to be sent. One that is nil only draws a response.
 	unanswered atomic.Int64
 	results    chan *reprisev1.JobCallResult
-	// idle goroutines wait for work, since a new one spends more on growing its stack than on most calls.
-	work chan func()
-	idle atomic.Int32
+	hands      *hands.Hands
 }
 
 func (b batches) newCalls(ctx context.Context) *openCalls {
-	return &openCalls{batches: b, ctx: ctx, results: make(chan *reprisev1.JobCallResult, maxBatch), work: make(chan func())}
+	return &openCalls{batches: b, ctx: ctx, results: make(chan *reprisev1.JobCallResult, maxBatch), hands: hands.New(ctx)}
 }
 
 // start begins some calls. It calls ended as each one's result is queued.
@@ -69,7 +68,7 @@ func (c *openCalls) start(req *reprisev1.ChangeJobsRequest, ended func()) error 
 	for _, call := range req.Calls {
 		number := c.started
 		c.started++
-		c.spawn(func() {
+		c.hands.Go(func() {
 			defer ended()
 			result, err := c.callAs(c.ctx, call, req.Sources)
 			// The charge covers its sending too. Results that wait could otherwise take the room that the first needs to leave.
@@ -84,27 +83,6 @@ func (c *openCalls) start(req *reprisev1.ChangeJobsRequest, ended func()) error 
 		})
 	}
 	return nil
-}
-
-func (c *openCalls) spawn(call func()) {
-	select {
-	case c.work <- call:
-	default:
-		go c.labour(call)
-	}
-}
-
-func (c *openCalls) labour(call func()) {
-	const mostIdle = 16
-	defer c.idle.Add(-1)
-	for call(); c.idle.Add(1) <= mostIdle; call() {
-		select {
-		case call = <-c.work:
-			c.idle.Add(-1)
-		case <-c.ctx.Done():
-			return
-		}
-	}
 }
 
 func (c *openCalls) queue(result *reprisev1.JobCallResult) {

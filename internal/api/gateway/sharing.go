@@ -111,6 +111,8 @@ type reliance struct {
 	end  context.CancelCauseFunc
 	mu   sync.Mutex
 	jobs map[uint64]bool
+	// lease is set once there are any jobs.
+	lease *time.Timer
 }
 
 type relianceKey struct{}
@@ -119,7 +121,16 @@ type relianceKey struct{}
 func newCall(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	r := new(reliance)
 	r.call, r.end = context.WithCancelCause(context.WithValue(ctx, relianceKey{}, r))
-	return r.call, r.end
+	return r.call, r.close
+}
+
+func (r *reliance) close(cause error) {
+	r.end(cause)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lease != nil {
+		r.lease.Stop()
+	}
 }
 
 // judgingEachItem is for a stream that serves any number of jobs, and so outlasts the sharing of one. It must judge each item as that leaves.
@@ -146,8 +157,7 @@ func (g *Gateway) endIfUnshared(ctx context.Context, id uint64, owner string) {
 	defer r.mu.Unlock()
 	if r.jobs == nil {
 		r.jobs = map[uint64]bool{}
-		timer := time.AfterFunc(sharingLease, func() { g.recheck(context.WithoutCancel(ctx), r) })
-		context.AfterFunc(r.call, func() { timer.Stop() })
+		r.lease = time.AfterFunc(sharingLease, func() { g.recheck(context.WithoutCancel(ctx), r) })
 	}
 	r.jobs[id] = true
 }

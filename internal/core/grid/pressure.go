@@ -134,11 +134,15 @@ func (g *Grid) overload(worker model.NodeID, o *journalpb.Overload) {
 }
 
 func (g *Grid) slowRecentJobs(owner string) {
-	for id := g.lastJob; id > 0 && id+recentJobs > g.lastJob; id-- {
-		if j := g.job(id); j != nil && j.info.Owner == owner && j.live() && !j.stopped && g.now()-model.Time(j.info.SubmittedAt.AsTime().UnixNano()) < recentSpan {
+	g.jobs.Descend(g.lastJob, func(id model.JobID, j *job) bool {
+		if id+recentJobs <= g.lastJob {
+			return false
+		}
+		if j.info.Owner == owner && j.live() && !j.stopped && g.now()-model.Time(j.info.SubmittedAt.AsTime().UnixNano()) < recentSpan {
 			g.slow(0, newcomerMillicores, j.parts...)
 		}
-	}
+		return true
+	})
 }
 
 // easeIn has a job begin slowly if its owner is short of cores. All the fuel that it earned before a

@@ -22,11 +22,7 @@ import (
 )
 
 const (
-	// Changes are stored once there are maxUnsaved of them or maxUnsavedBytes, or saveEvery after the last time.
-	maxUnsaved      = 16384
-	maxUnsavedBytes = 16 << 20
-	saveEvery       = 30 * time.Second
-	retryAfter      = time.Second
+	retryAfter = time.Second
 	// takeEvery is how often the live grid's changes are fetched while nobody asks.
 	takeEvery = time.Second
 	// stepJobs of them are taken in about a millisecond.
@@ -53,6 +49,8 @@ type Catalog struct {
 	store   *store
 	seal    model.Seal
 	savedAt time.Time
+	// putOffTo is when a save that is due will be made, once that has been drawn.
+	putOffTo time.Time
 	// saved is the epoch that the files reach, and wanted one that they should soon.
 	saved, wanted model.Epoch
 	// deriving says that the catalog's own grid is running.
@@ -186,7 +184,10 @@ func (c *Catalog) keepUp(ctx context.Context) error {
 	c.takeLiveInSteps()
 	reached, since := c.seal.Epoch, c.live.Since()
 	c.deriving = reached < since
-	err := c.saveIfDue()
+	var err error
+	if !c.putsOffSave() {
+		err = c.saveIfDue()
+	}
 	c.mu.Unlock()
 	if err == nil {
 		err = c.store.Tidy(ctx)
@@ -239,7 +240,7 @@ func (c *Catalog) derived(seal model.Seal, outcome *grid.Outcome) error {
 }
 
 // takeLiveInSteps lets readers in between the steps, since an outage changes very many jobs and submissions wait for answers.
-// It is called with the lock held, like the five methods after it.
+// It is called with the lock held, like the four methods after it.
 func (c *Catalog) takeLiveInSteps() {
 	batches := c.live.Take(c.seal.Epoch)
 	if len(batches) == 0 {
@@ -293,25 +294,6 @@ func (c *Catalog) note(batch history.Batch) {
 func (c *Catalog) wake() {
 	close(c.changed)
 	c.changed = make(chan struct{})
-}
-
-// saveIfDue gives up the lock while it writes, since submissions wait for answers.
-func (c *Catalog) saveIfDue() error {
-	few := len(c.store.jobs)+len(c.store.faults) < maxUnsaved && c.store.bulkBytes < maxUnsavedBytes
-	wanted := c.saved < c.wanted && c.wanted <= c.seal.Epoch
-	if c.seal.Epoch == 0 || few && !wanted && time.Since(c.savedAt) < saveEvery {
-		return nil
-	}
-	c.savedAt, c.busy = time.Now(), true
-	c.mu.Unlock()
-	err := c.store.save(c.seal)
-	c.mu.Lock()
-	if c.busy = false; err == nil {
-		c.store.forgetSaved()
-		c.saved = c.seal.Epoch
-	}
-	c.wake()
-	return err
 }
 
 // Query answers a query for a job, jobs or faults as the grid would if it forgot

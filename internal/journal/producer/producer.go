@@ -301,7 +301,7 @@ func (p *Producer) answered(lane model.LaneID, s *stream, reply *meshpb.OfferRep
 			s.guessAt, s.guessWait = 0, 0
 		}
 		if o.request != nil {
-			o.request.Repeated = reply.Repeated
+			o.request.Repeated, o.request.RoutesLate = reply.Repeated, reply.RoutesLate
 			stages.Request.Took(s.progressAt - o.closedAt)
 		} else if p.env.Self().Node.Role() == model.Journal && p.leaves(lane) {
 			stages.Crossing.Took(s.progressAt - o.closedAt)

@@ -6,6 +6,7 @@
 package slack
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -23,6 +24,9 @@ const (
 
 // Gauge tells whether one kind of the foreground's waits is late. The zero value is ready.
 type Gauge struct {
+	// Every replaces Period, if it is set.
+	Every time.Duration
+
 	sum, usual, since time.Duration
 	count             int64
 	late              bool
@@ -34,7 +38,7 @@ func (g *Gauge) Note(sum time.Duration, count int64) { g.sum, g.count = g.sum+su
 // Late judges the last period that has ended. A foreground that has hardly waited, as in an idle cluster, is not late.
 func (g *Gauge) Late(now time.Duration) bool {
 	passed := now - g.since
-	if passed < Period {
+	if passed < cmp.Or(g.Every, Period) {
 		return g.late
 	}
 	if g.late = false; g.count > 0 {

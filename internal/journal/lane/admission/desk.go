@@ -36,6 +36,8 @@ type Desk struct {
 
 	// Backlogs rations client messages.
 	Backlogs ceilings.Backlogs
+	// RoutesLate is passed on to those whose offers are saved.
+	RoutesLate bool
 }
 
 // Room says which jobs there is memory for. A data lane has none.
@@ -242,7 +244,7 @@ func (d *Desk) admitInputs(o *offer, most int) (work int, _ *meshpb.OfferReply) 
 	if d.log.Lane == model.ControlLane {
 		epoch++
 	}
-	reply := &meshpb.OfferReply{Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(o.from)), Backlogged: backlogged}
+	reply := &meshpb.OfferReply{Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(o.from)), Backlogged: backlogged, RoutesLate: d.RoutesLate}
 	if backlogged != nil {
 		reply.Status = meshpb.OfferReply_STATUS_BACKLOG
 	}

@@ -414,3 +414,14 @@ func TestANewcomerWhoFindsThePassFullTakesItOnceItClears(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerSaysWhetherRoutesAreLate(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		r := newRig(model.ControlLane, 0)
+		r.RoutesLate = late
+		r.submit(1, "ada", "first")
+		if reply := r.writer.Unanswered()[0].Message.(*meshpb.OfferReply); reply.RoutesLate != late {
+			t.Errorf("with %t, it is %v", late, reply)
+		}
+	}
+}

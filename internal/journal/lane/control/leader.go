@@ -142,7 +142,9 @@ func (c *Leader) Flush() (wakeAt time.Duration) {
 	}
 	c.extendChain()
 	c.sealIfDue()
-	c.desk.Pace(uint64(c.executed()), c.workersLag())
+	lag, late := c.workersLag()
+	c.desk.RoutesLate = late
+	c.desk.Pace(uint64(c.executed()), lag)
 	return 0
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // A lane's cost follows its packets, so one rule spaces them all. The lane has a beat, in which the leader proposes one entry,
@@ -44,6 +45,8 @@ type pace struct {
 	usual  time.Duration
 	floors [2]time.Duration
 	ticks  int
+	// commits compares their times with those of the last half minute.
+	commits slack.Gauge
 	// bytes have been proposed since the last tick, and load in the one before.
 	bytes, load int
 	// fastest is that commit since the last tick, or 0, and standing is that of the one before.
@@ -56,13 +59,14 @@ type pace struct {
 
 func newPace(lane model.LaneID) pace {
 	p := pace{least: shortestBeat, floors: [2]time.Duration{time.Hour, time.Hour}, heard: map[model.NodeID]struct{}{}}
-	if lane == model.ControlLane {
+	if p.commits.Every = slack.LinePeriod; lane == model.ControlLane {
 		p.least = controlBeat
 	}
 	return p
 }
 
 func (p *pace) committed(took time.Duration) {
+	p.commits.Note(took, 1)
 	p.usual += (took - p.usual) / 16
 	p.floors[0], p.fastest = min(p.floors[0], took), min(cmp.Or(p.fastest, took), took)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 )
 
 func (l *Lane) cellDigestsSpan(cell model.CellID, at cellPlace) span {
@@ -44,7 +45,7 @@ func (l *Lane) laneDigestsSpan(ctx context.Context, from, through model.Epoch, o
 			if in.Kind != model.KindDigests {
 				continue
 			}
-			digests, err := digestsOf(in, new(model.DigestReader))
+			_, digests, err := ledger.ReadDigests(in.Body, new(model.DigestReader))
 			if err != nil {
 				return err
 			}

@@ -79,8 +79,7 @@ type builder struct {
 	checkpoints []uint64
 	bytes       int
 	// endsAt is the time from which a seal begins the next segment.
-	endsAt  model.Time
-	digests model.DigestReader
+	endsAt model.Time
 }
 
 func newBuilder(number uint64, books *ledger.Ledger, unmatched []uint64) *builder {
@@ -177,7 +176,7 @@ func (b *builder) addBookkeeping(in *model.Input, packed []byte) error {
 		}
 		t.Seals, t.SealEntries = append(t.Seals, slices.Clone(packed)), append(t.SealEntries, b.books.Index)
 	case model.KindDigests:
-		return b.addDigests(in)
+		b.addDigests(b.books.LastDigests())
 	case model.KindHashes:
 		var hashes journalpb.Hashes
 		if err := proto.Unmarshal(in.Body, &hashes); err != nil {
@@ -194,11 +193,7 @@ func (b *builder) addBookkeeping(in *model.Input, packed []byte) error {
 	return nil
 }
 
-func (b *builder) addDigests(in *model.Input) error {
-	digests, err := digestsOf(in, &b.digests)
-	if err != nil {
-		return err
-	}
+func (b *builder) addDigests(digests []model.CellDigest) {
 	for i := range digests {
 		b.cell(digests[i].Cell).addDigest(&digests[i])
 	}
@@ -206,15 +201,6 @@ func (b *builder) addDigests(in *model.Input) error {
 		t.DigestEntries = append(t.DigestEntries, b.books.Index)
 		t.DigestEpochs = append(t.DigestEpochs, uint64(b.books.Verified))
 	}
-	return nil
-}
-
-func digestsOf(in *model.Input, reader *model.DigestReader) ([]model.CellDigest, error) {
-	var saved journalpb.Digests
-	if err := proto.Unmarshal(in.Body, &saved); err != nil {
-		return nil, err
-	}
-	return reader.Read(saved.Cells)
 }
 
 // addCheckpoint notes one shard's checkpoint, and the lane's once every shard has one at that epoch.

@@ -38,7 +38,13 @@ func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // encode returns the index file of a finished segment.
 func (b *builder) encode() []byte {
-	file := make([]byte, RowBytes)
+	timeline := model.Marshal(b.timeline)
+	resume := model.Marshal(&historypb.Resume{Ledger: b.books.SavePlace(), Unmatched: b.unmatched})
+	size := RowBytes + len(timeline) + len(resume)
+	for _, c := range b.cells {
+		size += cellRowBytes + len(c.entries) + len(c.digests)
+	}
+	file := make([]byte, RowBytes, size)
 	section := func(data []byte) *historypb.Section {
 		file = append(file, data...)
 		return &historypb.Section{Offset: uint64(len(file) - len(data)), Size: uint64(len(data)), Checksum: Checksum(data)}
@@ -60,9 +66,7 @@ func (b *builder) encode() []byte {
 			summary.WithoutCheckpoint &^= 1 << ref.Shard
 		}
 	}
-	summary.Timeline = section(model.Marshal(b.timeline))
-	summary.Resume = section(model.Marshal(&historypb.Resume{Ledger: b.books.SavePlace(), Unmatched: b.unmatched}))
-	summary.Cells = section(table)
+	summary.Timeline, summary.Resume, summary.Cells = section(timeline), section(resume), section(table)
 
 	encoded := model.Marshal(summary)
 	if copy(file[8:RowBytes], encoded) < len(encoded) {

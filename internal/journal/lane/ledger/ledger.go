@@ -58,8 +58,9 @@ type Ledger struct {
 	// Reshaped says that a topology follows the latest seal, as after a recovery or a restore. It is not saved.
 	Reshaped bool
 
-	audits  audits
-	digests model.DigestReader
+	audits      audits
+	digests     model.DigestReader
+	lastDigests []model.CellDigest
 }
 
 // New returns the ledger of an empty lane.
@@ -111,7 +112,7 @@ func (l *Ledger) apply(in *model.Input) error {
 	case model.KindResults, model.KindClient, model.KindControl:
 		l.Inputs++
 	case model.KindDigests:
-		return decoded(in, l.applyDigests)
+		return l.applyDigests(in.Body)
 	case model.KindHashes:
 		return decoded(in, l.applyHashes)
 	case model.KindChunk:
@@ -223,9 +224,24 @@ func (l *Ledger) dropChained(chained model.Epoch) {
 	}
 }
 
-func (l *Ledger) applyDigests(d *journalpb.Digests) error {
-	cells, err := l.digests.Read(d.Cells)
-	if err != nil {
+// ReadDigests decodes the body of an input of model.KindDigests. The cells' are unpacked by reader, straight from the body.
+func ReadDigests(body []byte, reader *model.DigestReader) (*journalpb.Digests, []model.CellDigest, error) {
+	const cellsField = 3
+	d := new(journalpb.Digests)
+	packed, err := model.UnmarshalAround(body, cellsField, d)
+	if err != nil || len(packed) == 0 {
+		return d, nil, err
+	}
+	cells, err := reader.Read(packed[len(packed)-1])
+	return d, cells, err
+}
+
+// LastDigests returns the cells' digests in the latest input of that kind. They are valid until the next.
+func (l *Ledger) LastDigests() []model.CellDigest { return l.lastDigests }
+
+func (l *Ledger) applyDigests(body []byte) error {
+	d, cells, err := ReadDigests(body, &l.digests)
+	if l.lastDigests = cells; err != nil {
 		return err
 	}
 	if model.Epoch(d.FromEpoch) != l.Verified+1 {

@@ -347,6 +347,13 @@ def test_a_rerun_has_the_values_of_saved_steps_and_counts_the_long_ones(cli, run
             ["--memory=200M"],
             "memory limit of 200 MiB",
         ),
+        (
+            "c = __import__('ctypes'); libc = c.CDLL(None); libc.shmat.restype = c.c_void_p; "
+            "take = lambda n: c.memset(libc.shmat(libc.shmget(0, n, 0o600), None, 0), 1, n); "
+            "[libc.shmdt(c.c_void_p(take(40 << 20))) for _ in range(9)]",
+            ["--memory=200M"],
+            "memory limit of 200 MiB",
+        ),
         ("pass", ["--time=1s"], "time limit of 1s"),
         ("os.system('for n in $(seq 1100); do sleep 600 & done')", [], "limit of 1024 processes"),
     ],

@@ -52,6 +52,7 @@ def pass_folder() -> None:
         folder = os.open(".", os.O_RDONLY)
         host.tell("folder", cast(IO[bytes], SimpleNamespace(fileno=lambda: folder)))
         os.close(folder)
+    if host.SETTING["isolated"] or host.SETTING.get("sandboxed"):
         for name in "shm", "msg", "sem":
             with suppress(FileNotFoundError), Path("/proc/sysvipc", name).open("rb") as table:
                 host.tell("sysv", table)

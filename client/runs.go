@@ -32,17 +32,24 @@ func (c *Client) Search(ctx context.Context, where ...string) iter.Seq2[*reprise
 
 // Amend changes a job's tags, or whom it is shared with. It names the revision itself, so that no slow attempt can undo a later change.
 func (c *Client) Amend(ctx context.Context, change *reprisev1.AmendJobRequest) (*reprisev1.Job, error) {
-	return c.hold(change.Job).do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
+	job, _, err := c.AmendAndTell(ctx, change)
+	return job, err
+}
+
+// AmendAndTell is Amend, and also reports if the archive has no word yet of an unshare or a hold. Until it has, a recovery or a restore would undo that.
+func (c *Client) AmendAndTell(ctx context.Context, change *reprisev1.AmendJobRequest) (job *reprisev1.Job, unarchived bool, err error) {
+	job, err = c.hold(change.Job).do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
 		for revision := change.GetRevision(); ; {
 			attempt := proto.CloneOf(change)
 			attempt.Revision = new(revision)
 			response, err := Call(ctx, c, API.AmendJob, attempt)
-			if err != nil || !response.Stale {
+			if unarchived = response.GetUnarchived(); err != nil || !response.Stale {
 				return response.GetJob(), err
 			}
 			revision = response.Job.Revision
 		}
 	})
+	return job, unarchived, err
 }
 
 // Source returns a job's Starlark program, or its Python script.

@@ -129,7 +129,9 @@ type AmendJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The change does not stand, as the job has another revision. Ask again with that one.
-	Stale         bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The change is in force, but the archive has no word of it yet. Until it has, a recovery or a restore would undo it.
+	Unarchived    bool `protobuf:"varint,3,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *AmendJobResponse) GetJob() *Job {
 func (x *AmendJobResponse) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *AmendJobResponse) GetUnarchived() bool {
+	if x != nil {
+		return x.Unarchived
 	}
 	return false
 }
@@ -431,10 +440,13 @@ const file_reprise_v1_runs_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
 	"\t_revisionB\a\n" +
-	"\x05_hold\"K\n" +
+	"\x05_hold\"k\n" +
 	"\x10AmendJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05stale\"$\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale\x12\x1e\n" +
+	"\n" +
+	"unarchived\x18\x03 \x01(\bR\n" +
+	"unarchived\"$\n" +
 	"\x10GetSourceRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"G\n" +
 	"\x11GetSourceResponse\x12\x1a\n" +

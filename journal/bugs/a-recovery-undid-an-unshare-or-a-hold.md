@@ -20,7 +20,7 @@ A node's first answers wait up to 2 s for that, and the horizon does not move be
 
 **Limits.**
 
-- There is no notice without an archive, from an earlier release, or if the node stopped before the archive was back. Logs are not searched for such amendments.
+- There is no notice without an archive, from an earlier release, or if the node stopped before the archive was back. Logs are not searched for such amendments. The answer [says if the archive has yet to take the notice](an-unshare-did-not-say-that-it-was-unarchived.md).
 - A notice from before semantics 6 is passed over if a recovered cluster amends the job past its revision before it has read it.
 - A `share` that is made before the notice is read is undone by it.
 - Someone who was made a mere reader of an array or a schedule in the lost history is taken off it.

@@ -52,10 +52,12 @@ func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.Ame
 }
 
 func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
-	defer g.outbox.flush(ctx, req)
 	amended, err := g.amendOne(ctx, req, 0)
 	if err == nil && !amended.Stale {
 		err = g.amendStudy(ctx, amended.Job, req, map[uint64]bool{})
+	}
+	if unposted := g.outbox.flush(ctx, req); amended != nil {
+		amended.Unarchived = unposted
 	}
 	return amended, err
 }

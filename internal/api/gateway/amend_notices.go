@@ -31,6 +31,8 @@ type outbox struct {
 	mu      sync.Mutex
 	waiting []archive.Amendment
 	bytes   int
+	// posted counts those that have left.
+	posted int
 	// tried is closed after the next attempt. Once a request has waited for that in vain, none does until one succeeds.
 	tried   chan struct{}
 	overdue bool
@@ -71,18 +73,24 @@ func (g *Gateway) noticeDate(ctx context.Context) *historypb.NoticeDate {
 	return nil
 }
 
-// flush follows the notices of a request. It gives up on an archive that does not answer.
-func (o *outbox) flush(ctx context.Context, req *reprisev1.AmendJobRequest) {
+// flush follows the notices of a request, and reports whether any is left. It gives up on an archive that does not answer.
+func (o *outbox) flush(ctx context.Context, req *reprisev1.AmendJobRequest) (unposted bool) {
 	if o == nil || len(req.Unshare)+len(req.ReadableBy) == 0 && req.Hold == nil {
-		return
+		return false
 	}
 	o.mu.Lock()
-	tried, waits := o.tried, len(o.waiting) > 0 && !o.overdue
+	tried, due, waits := o.tried, o.posted+len(o.waiting), len(o.waiting) > 0 && !o.overdue
 	o.mu.Unlock()
-	if o.rouse(); !waits {
-		return
+	if o.rouse(); waits {
+		endTurn(ctx)
+		o.await(tried)
 	}
-	endTurn(ctx)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.posted < due
+}
+
+func (o *outbox) await(tried <-chan struct{}) {
 	select {
 	case <-tried:
 	case <-time.After(noticeWait):
@@ -103,19 +111,20 @@ func among(names, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(others, name) })
 }
 
-func (o *outbox) post(ctx context.Context, to *archive.Archive) (err error) {
+func (o *outbox) post(ctx context.Context, to func(context.Context, []archive.Amendment) error) (err error) {
 	o.mu.Lock()
 	batch, bytes, tried := o.waiting, o.bytes, o.tried
 	o.tried = make(chan struct{})
 	o.mu.Unlock()
 	defer close(tried)
 	if len(batch) > 0 {
-		err = to.PostAmendments(ctx, batch)
+		err = to(ctx, batch)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if err == nil {
 		o.waiting, o.bytes, o.overdue = slices.Clone(o.waiting[len(batch):]), o.bytes-bytes, false
+		o.posted += len(batch)
 	}
 	return err
 }
@@ -129,7 +138,7 @@ func (g *Gateway) PostAmendments(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if g.outbox.post(ctx, g.collector.Archive) != nil {
+		if g.outbox.post(ctx, g.collector.Archive.PostAmendments) != nil {
 			retry = time.After(noticeRetry)
 		}
 	}

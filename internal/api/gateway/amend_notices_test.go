@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/journal/history"
+)
+
+// A recovery or a restore forgets the change, unless the archive has its notice.
+func TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	var isBack atomic.Bool
+	take := func(context.Context, []archive.Amendment) error {
+		if isBack.Load() {
+			return nil
+		}
+		return history.ErrNoArchive
+	}
+	var posting sync.WaitGroup
+	t.Cleanup(posting.Wait)
+	for _, g := range c.gateways {
+		posting.Go(func() {
+			for {
+				select {
+				case <-g.outbox.wake:
+					_ = g.outbox.post(ctx, take) // The next request tries again.
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{SharedWith: []string{"bob"}}})).Id
+	unshare := &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}}
+	for change, want := range map[*reprisev1.AmendJobRequest]bool{unshare: true, {Job: job, Hold: new(true)}: true, {Job: job, Tags: map[string]string{"a": "b"}}: false} {
+		if _, unarchived, err := c.operator.AmendAndTell(ctx, change); unarchived != want || err != nil {
+			t.Errorf("%v lacks its notice: %t, %v", change, unarchived, err)
+		}
+	}
+	isBack.Store(true)
+	eventually(t, "the notice", func() bool {
+		_, unarchived, err := c.operator.AmendAndTell(ctx, unshare)
+		return !unarchived && err == nil
+	})
+}

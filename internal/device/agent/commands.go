@@ -42,7 +42,7 @@ func (a *Agent) receiveCommand(m *meshpb.Command) {
 	}
 	command := &Command{
 		Window: &w.Window, Number: number, Tag: m.GetTag(), Payload: m.GetPayload(), MayEndEarly: a.lease.inForce, StartBy: &a.lease.startBy,
-		AfterFailure: m.GetAfterFailure(), sentIn: model.Epoch(m.GetEpoch()),
+		AfterFailure: m.GetAfterFailure(), sentIn: model.Epoch(m.GetEpoch()), cameAt: a.now(),
 	}
 	d := a.devices[w.Device]
 	urgent := number == w.nextCommand && (w == d.acquired || w == d.next())

@@ -70,8 +70,8 @@ type window struct {
 	nextCommand uint64
 	queued      map[uint64]*Command // by number
 	running     *Command
-	// answeredAt is the time of the latest outcome.
-	answeredAt model.Time
+	// answeredAt is the time of the latest outcome, and refundedTo the end of its latest wait for a departure.
+	answeredAt, refundedTo model.Time
 
 	// outlets has one entry for each part of the job if results are spread, and otherwise only the holder's.
 	outlets []outlet
@@ -221,6 +221,7 @@ func (a *Agent) offerJobsResults(windows []*window, job model.JobID) {
 func (a *Agent) release(now model.Time, d *device) {
 	if w := d.acquired; w != nil {
 		d.acquired = nil
+		a.refundDeparture(w, now)
 		if w.cutShort(now); !w.suspended {
 			a.driver.Release(now, &w.Window)
 		}

@@ -162,16 +162,32 @@ type Command struct {
 	// AfterFailure says that the command before it in its window did not succeed. It is set before Start.
 	AfterFailure bool
 
-	startedAt model.Time
-	sentIn    model.Epoch
+	cameAt, startedAt model.Time
+	sentIn            model.Epoch
+	// It has last waited for news from waitedFrom to waitedTo. Only its driver's goroutine uses waits.
+	waitedFrom, waitedTo atomic.Int64
+	waits                bool
 	// stopped says that a Stopper has been asked to end it.
 	stopped bool
 }
 
 // MayStart is for a driver that has made the command wait. It reports whether the agent's news is still
-// recent enough to start it at that time, which may become true again. It is safe on any goroutine.
+// recent enough to start it at that time, which may become true again. The time for which it says no is refunded.
+// It is safe on any one goroutine.
 func (c *Command) MayStart(now model.Time) bool {
-	return c.StartBy == nil || now < model.Time(c.StartBy.Load())
+	may := c.StartBy == nil || now < model.Time(c.StartBy.Load())
+	if !may && !c.waits {
+		c.waitedFrom.Store(int64(now))
+	}
+	if c.waits = !may; c.waits {
+		c.waitedTo.Store(int64(now))
+	}
+	return may
+}
+
+// waitedIn returns how much of a span its latest wait for news has taken.
+func (c *Command) waitedIn(start, end model.Time) model.Time {
+	return max(0, min(end, model.Time(c.waitedTo.Load()))-max(start, model.Time(c.waitedFrom.Load())))
 }
 
 // Result is one thing that a device produced.

@@ -264,6 +264,8 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 			opened.Lost = int64(max(0, min(now, w.End)-since))
 		} else if w.suspendedAt > a.lease.lapsedAt {
 			opened.Lost = int64(max(0, min(now, w.End)-w.suspendedAt))
+		} else if w.running != nil { // It may have had to wait between two rows.
+			opened.Lost = int64(w.running.waitedIn(a.lease.lapsedAt, min(now, w.End)))
 		}
 		lapse.Opened = append(lapse.Opened, opened)
 	}
@@ -273,7 +275,7 @@ func (a *Agent) describeLapse(now model.Time) *journalpb.Lapse {
 // idleToItsEnd returns since when a window that has run its time had no command to run, unless a lapse accounts for that.
 // Only its cell knows whether one was due.
 func (a *Agent) idleToItsEnd(w *window) (since model.Time, idle bool) {
-	since = max(w.Start, w.answeredAt, a.lease.recoveredAt)
+	since = max(w.Start, w.answeredAt, w.refundedTo, a.lease.recoveredAt)
 	worked := !w.opened || w.until < w.End || w.runsFreely || w.running != nil
 	heard := a.lease.inForce && a.lease.lapsedAt == 0 && w.End <= model.LeaseEnd(a.gridTime)
 	return since, !worked && heard && (since == w.Start || since+lateNews <= w.End)

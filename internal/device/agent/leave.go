@@ -74,7 +74,22 @@ func (a *Agent) heedDrain(drain *journalpb.AgentDrain) {
 	if a.drain = drain; drain != nil {
 		a.beginDeparture()
 	} else if d := a.departure; d != nil && d.asker == nil && !d.lettingGo() {
+		for _, each := range a.devices {
+			a.refundDeparture(each.acquired, a.now())
+		}
 		a.departure = nil
+	}
+}
+
+// refundDeparture reports how long a window's next command has waited for a departure. It is for a wait that ends in no handover, which would say that.
+func (a *Agent) refundDeparture(w *window, now model.Time) {
+	if w == nil || a.departure == nil || a.departure.finished() || !a.lease.inForce || w.runsFreely || w.running != nil || w.queued[w.nextCommand] == nil {
+		return
+	}
+	from, to := max(a.departure.since, w.Start, w.answeredAt, w.queued[w.nextCommand].cameAt), min(now, w.until)
+	if from < to && overdueAt(from, w.End) <= to {
+		a.refundStall(w, from, to)
+		w.refundedTo = to
 	}
 }
 

@@ -50,6 +50,8 @@ type agentWatch struct {
 	wholeAt time.Duration
 	// standbys are by seat.
 	standbys map[model.NodeID]standby
+	// startsBy is the uptime by which a standby that was told to take over must have started.
+	startsBy time.Duration
 }
 
 // heardAt returns the uptime of its latest heartbeat.
@@ -131,12 +133,15 @@ func (h *Host) watchSchedule(from actor.Addr, have model.Epoch) {
 	}
 }
 
+// advances reports whether it has had a new epoch in the last second.
+func (h *Host) advances() bool { return h.schedules.stuckTicks <= int(time.Second/copies.TickEvery) }
+
 func (h *Host) reportSilentAgents() {
 	s := &h.schedules
 	if s.stuckTicks++; h.seal.Epoch != s.tickEpoch {
 		s.tickEpoch, s.stuckTicks = h.seal.Epoch, 0
 	}
-	counting := h.leading() && s.stuckTicks <= int(time.Second/copies.TickEvery)
+	counting := h.leading() && h.advances()
 	for _, agent := range h.grid.Agents() {
 		a := h.agent(agent.Node)
 		if a.silent++; !counting || len(agent.Up)+len(agent.Kept) == 0 && !h.hasLease(agent) {
@@ -145,7 +150,9 @@ func (h *Host) reportSilentAgents() {
 		if agent.Drain != a.drain && agent.State == reprisev1.Holding_STATE_HANDED_OVER { // A new limit counts from when it is set.
 			a.silent = 0
 		}
-		a.drain = agent.Drain
+		if a.drain = agent.Drain; agent.State != reprisev1.Holding_STATE_HANDED_OVER {
+			a.startsBy = 0
+		}
 		if a.silent > askTicks && agent.State != reprisev1.Holding_STATE_HANDED_OVER {
 			h.askOthers(agent.Node)
 		}
@@ -153,7 +160,12 @@ func (h *Host) reportSilentAgents() {
 			h.offer(&journalpb.Control{Kind: &journalpb.Control_AgentQuiet{AgentQuiet: &journalpb.AgentQuiet{Incarnation: agent.Incarnation}}})
 		}
 		h.reportDown(agent.Up, a.silent, h.grid.Silence(), agent.Node.String()+" has been silent for ")
-		h.reportDown(agent.Kept, a.silent, max(h.grid.Silence(), model.Time(agent.Drain.GetLasts())), agent.Node.String()+" was stopped, and has had no successor for ")
+		if h.env.Uptime() >= a.startsBy {
+			h.reportDown(agent.Kept, a.silent, max(h.grid.Silence(), model.Time(agent.Drain.GetLasts())), agent.Node.String()+" was stopped, and has had no successor for ")
+		}
+		if counting {
+			h.dropForsakenDrain(agent)
+		}
 	}
 }
 

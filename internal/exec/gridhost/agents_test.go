@@ -30,36 +30,127 @@ func TestAnAgentGetsAWholeScheduleInsteadOfAChangeThatMayNotFitAMessage(t *testi
 	}
 }
 
-func TestANewLimitOnTheWaitForASuccessorCountsFromWhenItIsSet(t *testing.T) {
-	self, incarnation := model.NodeOf(model.Journal, 1), model.SourceOf(model.NodeOf(model.Agent, 1), 1)
-	env := actortest.NewEnv(actor.Addr{Node: self, Port: actor.PortGrid})
-	h := &Host{env: env, grid: grid.New(), leader: self}
-	apply := func(source uint64, control *journalpb.Control) {
-		h.grid.Apply(&model.Input{Kind: model.KindControl, Source: source, Body: model.Marshal(control)})
-	}
-	drain := func(lasts time.Duration) {
-		apply(model.SourceOf(self, 0), &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: &journalpb.AgentDrain{Incarnation: incarnation, Lasts: int64(lasts)}}})
-	}
-	revokesWithin := func(span time.Duration) bool {
-		for range span / copies.TickEvery {
-			h.seal = model.Seal{Epoch: h.seal.Epoch + 1, Time: h.seal.Time + model.Time(copies.TickEvery), Lanes: 1, Semantics: model.Semantics}
-			h.grid.Seal(h.seal)
-			h.reportSilentAgents()
-		}
-		return len(actortest.Take[*meshpb.Offer](env)) > 0
-	}
-	apply(incarnation, &journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: &journalpb.AgentStart{
+// watched is the leader's host, with an agent that holds one device.
+type watched struct {
+	*Host
+	env *actortest.Env
+}
+
+var (
+	firstJournal = model.NodeOf(model.Journal, 1)
+	incarnation  = model.SourceOf(model.NodeOf(model.Agent, 1), 1)
+	seat         = actor.Addr{Node: model.NodeOf(model.Agent, 1).Seat(0), Port: actor.PortMain}
+)
+
+func newWatched() watched {
+	env := actortest.NewEnv(actor.Addr{Node: firstJournal, Port: actor.PortGrid})
+	w := watched{&Host{env: env, grid: grid.New(), leader: firstJournal}, env}
+	w.pass(copies.TickEvery, nil)
+	w.take(incarnation, &journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: &journalpb.AgentStart{
 		Provider: "p", Devices: []*reprisev1.Device{{Name: "p/0", Domain: reprisev1.Domain_DOMAIN_QUANTUM}}, Terms: new(journalpb.Terms),
 	}}})
-	drain(20 * time.Second)
-	apply(incarnation, &journalpb.Control{Kind: &journalpb.Control_Handover{Handover: &journalpb.Handover{Devices: []string{"p/0"}}}})
+	w.pass(copies.TickEvery, nil)
+	return w
+}
+
+func (w watched) take(source uint64, control *journalpb.Control) {
+	w.grid.Apply(&model.Input{Kind: model.KindControl, Source: source, Body: model.Marshal(control)})
+}
+
+func (w watched) drain(lasts time.Duration) {
+	w.take(model.SourceOf(firstJournal, 0), &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: &journalpb.AgentDrain{Incarnation: incarnation, Lasts: int64(lasts)}}})
+}
+
+func (w watched) handOver() {
+	w.take(incarnation, &journalpb.Control{Kind: &journalpb.Control_Handover{Handover: &journalpb.Handover{Devices: []string{"p/0"}}}})
+	w.pass(copies.TickEvery, nil)
+}
+
+// pass does something, unless that is nil, at each tick of a span.
+func (w watched) pass(span time.Duration, each func()) {
+	for range span / copies.TickEvery {
+		w.env.Clock += copies.TickEvery
+		w.seal = model.Seal{Epoch: w.seal.Epoch + 1, Time: model.Time(w.env.Clock), Lanes: 1, Semantics: model.Semantics}
+		w.grid.Seal(w.seal)
+		if w.reportSilentAgents(); each != nil {
+			each()
+		}
+	}
+}
+
+func (w watched) revokesWithin(span time.Duration) bool {
+	w.pass(span, nil)
+	return len(actortest.Take[*meshpb.Offer](w.env)) > 0
+}
+
+func TestANewLimitOnTheWaitForASuccessorCountsFromWhenItIsSet(t *testing.T) {
+	w := newWatched()
+	w.drain(20 * time.Second)
+	w.handOver()
 	for _, next := range []time.Duration{20 * time.Second, 0} {
-		if revokesWithin(19 * time.Second) {
+		if w.revokesWithin(19 * time.Second) {
 			t.Fatal("it revoked the windows within their limit")
 		}
-		drain(next)
+		w.drain(next)
 	}
-	if revokesWithin(13*time.Second) || !revokesWithin(2*time.Second) {
+	if w.revokesWithin(13*time.Second) || !w.revokesWithin(2*time.Second) {
 		t.Error("after a resume, the windows did not wait 14 s")
+	}
+}
+
+func TestWindowsWaitForTheFirstCheckOfASuccessorThatHasBeenCalled(t *testing.T) {
+	w := newWatched()
+	w.handOver()
+	w.standBy(seat, new(meshpb.StandBy))
+	if w.revokesWithin(32*time.Second) || !w.revokesWithin(10*time.Second) {
+		t.Error("the windows did not wait for as long as a first check may take, and a little more")
+	}
+}
+
+func TestADrainForASuccessorEndsWhenThatHasGone(t *testing.T) {
+	w := newWatched()
+	live := func() {
+		w.watchSchedule(actor.Addr{Node: model.SourceNode(incarnation)}, w.seal.Epoch)
+		for _, offer := range actortest.Take[*meshpb.Offer](w.env) {
+			for in := range model.Inputs(offer.Inputs) {
+				w.grid.Apply(in)
+			}
+		}
+	}
+	drains := func() bool { return w.grid.Agent(model.SourceNode(incarnation)).Drain != nil }
+	ask := func() {
+		w.standBy(seat, &meshpb.StandBy{Demands: incarnation})
+		live()
+	}
+	ask()
+	w.pass(5*time.Second, func() {
+		if ask(); !drains() {
+			t.Fatal("it does not drain for a successor that asks")
+		}
+	})
+	if w.pass(2*time.Second, live); drains() {
+		t.Error("it drains for nobody")
+	}
+	w.drain(time.Minute)
+	if w.pass(5*time.Second, live); !drains() {
+		t.Error("an operator's drain was called off")
+	}
+}
+
+func TestAStandbyThatReachesOnlyAFollowerHearsThatTheDevicesAreFree(t *testing.T) {
+	w := newWatched()
+	w.leader = model.NodeOf(model.Journal, 2)
+	answersIn := func(span time.Duration) []*meshpb.Holder {
+		w.pass(span, func() { w.standBy(seat, new(meshpb.StandBy)) })
+		return actortest.Take[*meshpb.Holder](w.env)
+	}
+	if len(answersIn(5*time.Second)) > 0 {
+		t.Error("a follower spoke of a holder that it may not hear")
+	}
+	if w.handOver(); len(answersIn(time.Second)) > 0 {
+		t.Error("a follower did not leave the first answer to the leader")
+	}
+	if answers := answersIn(2 * time.Second); len(answers) == 0 || !answers[0].Vacant {
+		t.Errorf("a follower answered %v", answers)
 	}
 }

@@ -20,13 +20,18 @@ import (
 const (
 	// freshFor is how long a former holder may take to come back as a standby.
 	freshFor = model.Time(3 * time.Second)
+	// A standby that takes over is silent during its devices' first check, for which a kit allows 30 s.
+	startPatience = 35 * time.Second
+	// A follower may be behind, or not hear the holder. So it only says that devices are free, to a standby that the leader has not told for leaderPatience.
+	leaderPatience = 2 * time.Second
 	// maxStandbyBytes bounds what a standby can make a journal node keep.
 	maxStandbyBytes = 1 << 10
 )
 
 type standby struct {
 	*meshpb.StandBy
-	expires time.Duration
+	// It has asked in vain for devices that are free since the uptime vacantSince.
+	expires, vacantSince time.Duration
 }
 
 // standbysOf returns those that are heard, in the order of their seats.
@@ -53,23 +58,45 @@ func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
 	if a.standbys == nil {
 		a.standbys = map[model.NodeID]standby{}
 	}
-	if a.standbys[from.Node] = (standby{m, now + model.StandbyLease}); !h.leading() {
+	before, holder := a.standbys[from.Node], h.grid.Agent(node)
+	s := standby{m, now + model.StandbyLease, now}
+	a.standbys[from.Node] = s
+	vacant := h.vacantFor(m, holder)
+	if vacant && now < before.expires && h.advances() {
+		s.vacantSince = before.vacantSince
+		a.standbys[from.Node] = s
+	}
+	if !h.leading() && now-s.vacantSince < leaderPatience {
 		return
 	}
-	holder := h.grid.Agent(node)
 	if m.Demands == holder.Incarnation && holder.State == reprisev1.Holding_STATE_HOLDING {
 		h.offer(&journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: &journalpb.AgentDrain{
 			Incarnation: holder.Incarnation, Lasts: int64(h.grid.Silence()), ForSuccessor: true,
 		}}})
 	}
 	answer := &meshpb.Holder{
-		Incarnation: holder.Incarnation, Vacant: h.vacantFor(m, holder), Outdated: holder.State == reprisev1.Holding_STATE_OUTDATED,
+		Incarnation: holder.Incarnation, Vacant: vacant, Outdated: holder.State == reprisev1.Holding_STATE_OUTDATED,
 		SilentFor: int64(now - a.heardAt()),
 	}
 	if m.Compares && (m.Compared != holder.Incarnation || holder.Incarnation == 0) {
 		answer.Devices = h.grid.Offered(node)
 	}
+	if answer.Vacant && !m.Unfit {
+		a.startsBy = now + startPatience
+	}
 	h.env.Send(from, answer)
+}
+
+// isDemanded reports whether a process that is heard has asked for an incarnation's devices.
+func (h *Host) isDemanded(holder grid.Agent) bool {
+	return slices.ContainsFunc(h.standbysOf(holder.Node), func(s standby) bool { return s.Demands == holder.Incarnation })
+}
+
+// dropForsakenDrain calls off one whose process has gone. If that comes back, it asks again.
+func (h *Host) dropForsakenDrain(holder grid.Agent) {
+	if holder.State == reprisev1.Holding_STATE_DRAINING && holder.Drain.GetForSuccessor() && !h.isDemanded(holder) {
+		h.offer(&journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: &journalpb.AgentDrain{Incarnation: holder.Incarnation}}})
+	}
 }
 
 // vacantFor prefers a process that has asked for the devices, and passes over the one that an operator has just drained.
@@ -78,9 +105,8 @@ func (h *Host) vacantFor(m *meshpb.StandBy, holder grid.Agent) bool {
 	case reprisev1.Holding_STATE_UNSPECIFIED, reprisev1.Holding_STATE_SILENT:
 		return true
 	case reprisev1.Holding_STATE_HANDED_OVER:
-		demands := func(s standby) bool { return s.Demands == holder.Incarnation }
 		drained := m.Was == holder.Incarnation && holder.Drain != nil && !holder.Drain.ForSuccessor
-		return m.Demands == holder.Incarnation || !drained && !slices.ContainsFunc(h.standbysOf(holder.Node), demands)
+		return m.Demands == holder.Incarnation || !drained && !h.isDemanded(holder)
 	default:
 		return false
 	}

@@ -39,7 +39,7 @@ made a resumed script's names differ. The counter is put back, and a script of t
 | May commands that `follow` share a job? | Only if they say `joins`, as a session's do. | Always: [they ran after a failure](bugs/a-verdict-on-the-last-command-was-lost.md). Never: sessions would lose their lists. Sessions that do not follow: a command would overtake one that is split. |
 | How large is a job? | What the same part's last job shows to fit four fifths of the window's rest. Two jobs of different sizes show which share of the time is fixed, and that is trusted up to four times the size. After a single circuit, two are tried. With nothing seen, 12. After a cut, a quarter. | Always `max_circuits`: slow circuits without durations would never finish. [One pace for the device](bugs/another-jobs-pace-wasted-every-turn.md). Time in proportion alone: a queue of half a window would never get a list. |
 
-A circuit that cannot be prepared ends the job before it, and fails in its own turn. A job that is [refused](bugs/one-bad-circuit-failed-its-list.md) is halved. If it fails otherwise, all its circuits do. A backend whose `max_circuits` is `None` still gets single circuits, as
+A circuit that cannot be prepared ends the job before it, and fails in its own turn. So does one that the backend [might refuse](bugs/one-bad-circuit-failed-its-list.md). If a job fails, all its circuits do. A backend whose `max_circuits` is `None` still gets single circuits, as
 it may take no list.
 
 ## Measured

@@ -6,17 +6,23 @@
 
 **Cause.** Any exception of `backend.run` went to every circuit, as its own error.
 
-**Fix.** A list that was refused is reported as not run, so the kit halves it until the bad circuit fails alone. After any other failure each circuit is told that its job failed, and may have run it.
+**A first fix was worse.** It halved a list whose exception looked like a refusal, by its class and later by its words. A service that took each job and answered 504, which its library raised as a plain `QiskitError`, was given one circuit five times.
+So would be a backend that submits a list's circuits one by one, and objects to the last. Qiskit has no way to say that nothing was submitted.
 
-Qiskit does not say which exceptions mean that nothing was submitted, so `qiskit/vendor_errors.py` judges. A refusal is a `ValueError`, `TypeError`, `NotImplementedError` or `QiskitError`, an HTTP status of 4xx, or a class named for validation. It is none if it is a `JobError`, or if any of its causes is a fault of transport, by its class or by its words.
-The words came later. An independent tester (a model) had a service take each job and answer 504, which its library raised as a plain `QiskitError`. One circuit was then submitted five times. A library that hides such a failure in other words can still do that.
+**Fix.** What was given to `backend.run` may have run, and is never given again. If a list fails, each circuit is told that its job failed, and may have run it. So the kit keeps doubtful circuits out of lists beforehand, where a wrong judgement costs only time:
+
+- A circuit runs alone until the backend has run all of its operations, and a circuit of two thirds its length.
+- The circuits of one list measure the same qubits.
+- Once a list has failed, other than in transport or at its window's end, none is larger than one that has run.
 
 | Rejected | Why |
 |---|---|
-| Every exception of `run` is a refusal | A connection that breaks after the request would have the list run and paid for twice. |
-| All but Python's own `ConnectionError` and `TimeoutError` | HTTP libraries have their own. That mistake also lost results whose fetch failed once, and is fixed there too. |
-| Divide a job that was accepted and then failed | Some of it may have run. |
+| Judge the exception | Above. |
+| End the list's commands as timeouts, so that sessions send them again singly | It would save every sound circuit. But one that had run would run again under a new id, unasked. |
+| No lists unless the provider asks | It is right in every case, but each circuit then waits in the vendor's queue by itself. `together=1` does that. |
 
-**Tests.** `test_a_list_comes_again_only_if_the_backend_objected_to_it`, `test_a_result_is_fetched_again_after_any_librarys_timeout`.
+**Tests.** `test_no_circuit_of_a_list_comes_again_whatever_the_backend_raises`, `test_a_circuit_that_is_unlike_those_that_have_run_shares_no_job`, `test_after_a_list_has_failed_none_is_larger_than_one_that_has_run`.
 
-**Cost.** `backend.run` can see a refused circuit several times. A backend that runs part of a list inside `run`, and then raises what looks like a refusal, has that part run again. It needs `together=1`.
+**What remains.** A list that is refused for its total size, or for a circuit that looks like the others, fails whole: `test_a_list_that_is_too_large_for_its_vendor_fails_no_circuit`.
+
+**Cost.** A few more vendor's jobs after each start of the kit. After one failed list, lists stay small until the next start.

@@ -21,6 +21,7 @@ from reprise.qiskit import agent, vendor_errors
 from reprise.qiskit.agent import BackendDevice
 
 SHOTS = 40
+MEASURES = [{"name": "measure", "qubits": [n], "bits": [n]} for n in range(2)]
 
 
 class Job(JobV1):
@@ -70,15 +71,15 @@ class Vendor(BackendV2):
         return self.jobs[-1]
 
 
-def command(number, stream=False):
-    measures = [{"name": "measure", "qubits": [n], "bits": [n]} for n in range(2)]
-    circuit = {"qubits": 2, "bits": 2, "registers": [[0, 1]], "physical": False, "instructions": measures}
+def command(number, stream=False, instructions=MEASURES):
+    circuit = {"qubits": 2, "bits": 2, "registers": [[0, 1]], "physical": False, "instructions": instructions}
     call = {"command": f"1.0.{number}", "shots": SHOTS, "inputs": {}, "stream": stream, "fence": 1, "longest_shot": 1}
     call |= {"deadline": time.time() + 600, "program": '""', "circuit": json.dumps(circuit)}
     return provider.Command(call, threading.Event(), print)
 
 
 def spelled(device):
+    device._precedents.ran([device._prepared(command(0))[0]], SHOTS)
     results = device.run_together([command(n) for n in range(4)])
     return [None if isinstance(each, Exception) else int(each.shots[0], 2) for each in results]
 
@@ -125,11 +126,6 @@ def test_shots_keep_their_order_though_the_backend_has_no_option_for_that():
     assert device.run(command(0, stream=True)).shots == [f"0{each[-1]}" for each in memory]
 
 
-def caused(error, cause):
-    error.__cause__ = cause
-    return error
-
-
 def answered(status):
     error = OSError(f"HTTP {status}")
     error.response = SimpleNamespace(status_code=status)
@@ -137,31 +133,53 @@ def answered(status):
 
 
 @pytest.mark.parametrize(
-    ("error", "is_refusal"),
-    [
-        (ValueError("too long"), True),
-        (QiskitError("too long"), True),
-        (type("CircuitValidationError", (RuntimeError,), {})(), True),
-        (answered(413), True),
-        (QiskitError("it has 512 gates"), True),
-        (ValueError("qubits 0 and 5 have no connection"), True),
-        (QiskitError("Connection reset by peer"), False),
-        (QiskitError("the service answered 504 Gateway Timeout"), False),
-        (ValueError("HTTP 502"), False),
-        (QiskitError("the request timed out"), False),
-        (answered(504), False),
-        (ConnectionError(), False),
-        (caused(QiskitError("no job was made"), type("ReadTimeout", (Exception,), {})()), False),
-        (json.JSONDecodeError("cut short", "", 0), False),
-        (JobError("it failed"), False),
-        (RuntimeError(), False),
-    ],
+    "error", [ValueError("too long"), QiskitError("it has 512 gates"), answered(413), answered(504), JobError("failed")]
 )
-def test_a_list_comes_again_only_if_the_backend_objected_to_it(error, is_refusal):
+def test_no_circuit_of_a_list_comes_again_whatever_the_backend_raises(error):
     def fail(_):
         raise error
 
-    assert spelled(BackendDevice("q", Vendor(fail))) == ([] if is_refusal else [None] * 4)
+    assert spelled(BackendDevice("q", Vendor(fail))) == [None] * 4
+
+
+@pytest.mark.parametrize(
+    "odd",
+    [
+        [MEASURES[0], MEASURES[1], {"name": "barrier", "qubits": [0]}],
+        [{"name": "x", "qubits": [0]}] * 5 + MEASURES,
+        MEASURES[:1],
+    ],
+)
+def test_a_circuit_that_is_unlike_those_that_have_run_shares_no_job(odd):
+    device = BackendDevice("q", vendor := Vendor())
+    commands = [command(0), command(1), command(2, instructions=odd), command(3)]
+    assert device.run_together(commands) == []
+    device.run(command(1, instructions=[{"name": "x", "qubits": [0]}, *MEASURES]))
+    assert (len(device.run_together(commands)), device.run_together(commands[2:]), len(vendor.jobs)) == (2, [], 2)
+
+
+@pytest.mark.parametrize(("error", "most"), [(QiskitError("too many shots"), 2), (ConnectionError(), 4)])
+def test_after_a_list_has_failed_none_is_larger_than_one_that_has_run(error, most):
+    def fail(_):
+        raise error
+
+    device = BackendDevice("q", vendor := Vendor())
+    device.run(command(0))
+    device.run_together([command(0), command(1)])
+    vendor.edit = fail
+    assert spelled(device) == [None] * 4
+    vendor.edit = list
+    assert spelled(device) == list(range(most))
+
+
+@pytest.mark.known_bug("sound circuits fail")
+def test_a_list_that_is_too_large_for_its_vendor_fails_no_circuit():
+    def check(results):
+        if len(results) > 2:
+            raise ValueError("a job may have 80 shots")
+        return results
+
+    assert None not in spelled(BackendDevice("q", Vendor(check))), "sound circuits fail"
 
 
 def test_a_result_is_fetched_again_after_any_librarys_timeout():
@@ -292,7 +310,9 @@ def test_a_job_that_a_crash_has_left_ends_before_the_next_starts(monkeypatch, tm
     for path, text in notes.items():  # A real crash cleans nothing up.
         path.write_text(text)
     vendor.is_reachable = False
-    with pytest.raises(ConnectionError):
+    with pytest.raises(RepriseError, match="may still run"):
+        BackendDevice("q", vendor).check()
+    with pytest.raises(RepriseError, match="may still run"):
         BackendDevice("q", vendor).run(command(1))
     vendor.is_reachable = True
     assert BackendDevice("q", vendor).run(command(1)).shots == ["01"] * SHOTS
@@ -306,12 +326,12 @@ def test_a_job_that_a_crash_has_left_ends_before_the_next_starts(monkeypatch, tm
     [
         (answered(404), 0, True),
         (KeyError("old"), 0, True),
-        (QiskitError("Job not found"), 0, True),
-        (QiskitError("job old has expired"), 0, True),
-        (QiskitError("your token has expired"), 0, False),
+        (QiskitError("nothing is kept under that number"), 0, True),
+        (answered(401), 0, False),
         (answered(429), 0, False),
-        (RuntimeError(), 0, False),
-        (RuntimeError(), 2 * 3600, True),
+        (TimeoutError(), 0, False),
+        (answered(500), 0, False),
+        (answered(500), 2 * 3600, True),
     ],
 )
 def test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone(
@@ -325,11 +345,25 @@ def test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone(
     vendor.retrieve_job = fail if asked == "retrieve_job" else lambda _: SimpleNamespace(status=fail)
     (note := agent.JobNote("q", vendor)).write(Job(vendor, "old"))
     os.utime(next(tmp_path.glob("*/*/*")), (time.time() - age_s,) * 2)
-    with nullcontext() if is_forgotten else pytest.raises(type(error)):
+    with nullcontext() if is_forgotten else pytest.raises(RepriseError, match="may still run"):
         assert note.left() is None
+    assert any(tmp_path.glob("*/*/*")) != is_forgotten
 
 
-def test_so_is_one_for_which_the_vendor_returns_nothing(monkeypatch, tmp_path):
+def test_a_job_is_not_forgotten_for_an_error_that_passes():
+    def retrieve(_):
+        if not asked:
+            asked.append(True)
+            raise QiskitError("no such job")
+        return job
+
+    asked, job = [], Job(vendor := Vendor(), "old")
+    vendor.retrieve_job = retrieve
+    (note := agent.JobNote("q", vendor)).write(job)
+    assert note.left() is job
+
+
+def test_a_job_for_which_the_vendor_returns_nothing_is_forgotten(monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     (vendor := Vendor()).retrieve_job = lambda _: None
     (note := agent.JobNote("q", vendor)).write(Job(vendor, "old"))
@@ -351,13 +385,3 @@ def test_so_does_one_that_was_left_on_another_machine(monkeypatch, tmp_path):
         BackendDevice("q", vendor).run(command(0))
     BackendDevice("q", vendor).run(command(1))
     assert vendor.jobs[0].in_final_state(), "the old job still runs"
-
-
-@pytest.mark.known_bug("it would run again")
-def test_a_circuit_that_ran_before_the_backend_objected_to_the_next_does_not_come_again():
-    class Eager(Vendor):
-        def run(self, circuits, shots):
-            super().run(circuits[0], shots)
-            raise ValueError("the second circuit is too long")
-
-    assert spelled(BackendDevice("q", Eager())), "it would run again"

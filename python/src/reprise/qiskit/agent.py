@@ -29,7 +29,8 @@ from .listing import circuit_of, written_bits
 from .natives import Natives
 from .target import describe
 from .translation import Translation
-from .vendor_errors import is_lost, is_refusal, patiently
+from .vendor_errors import is_lost, patiently
+from .vendor_lists import Precedents
 from .vendor_note import JobNote
 from .vendor_results import positions, shots_in
 
@@ -55,7 +56,7 @@ class BackendDevice(provider.Device):
     it names physical ones. One of a mitigated estimate fails if it would have to be routed.
     ``shot_seconds`` is what a shot takes besides its instructions; it defaults to the backend's repetition delay.
     Up to ``together`` circuits that are next go as one job. It defaults to the backend's ``max_circuits``, if that is a
-    number, the backend is no local simulator, and ``run`` is not overridden.
+    number, the backend is no local simulator, and ``run`` is not overridden. If such a job fails, so do all of them.
     ``qubits`` defaults to the backend's, or to 24 if it states none.
     ``isolated`` is as for :class:`reprise.provider.Device`, and defaults to whether the backend is one of Qiskit's
     local simulators, with neither it nor this class extended. Such a one follows every change, and runs in this
@@ -83,7 +84,8 @@ class BackendDevice(provider.Device):
         if together is None and type(self).run is BackendDevice.run and not _is_simulator(backend):
             with suppress(Exception):  # Lists only save time.
                 together = int(backend.max_circuits)
-        self.together, self._may_list = int(together or 0), True
+        self.together, self._may_list, self._precedents = int(together or 0), True, Precedents()
+        self._has_looked_for_a_job = False
         if shot_seconds is None:
             with suppress(Exception):
                 shot_seconds = float(backend.default_rep_delay)
@@ -127,6 +129,9 @@ class BackendDevice(provider.Device):
         outage, target = patiently(self._asked)
         if target is None:
             raise RepriseError(f"{self.backend.name} is not operational: {outage}")
+        if not self._has_looked_for_a_job:  # No window opens until the vendor has said what became of it.
+            self._note.left()
+            self._has_looked_for_a_job = True
         calibration = [[e.name, e.qubits, e.seconds, e.error] for e in target.instructions if e.seconds or e.error]
         version = self.backend.backend_version
         settings = {"backend": self.backend.name, "version": version and str(version), "gates": calibration}
@@ -146,42 +151,52 @@ class BackendDevice(provider.Device):
             raise QiskitError(str(result.status))
         if isinstance(shots := _own(result, positions(result, [command.id]), command), Exception):
             raise shots
+        self._precedents.ran([circuit], command.shots)
         return shots
 
     def run_together(self, commands: Sequence[provider.Command]) -> Sequence[provider.Sampled | Exception]:
-        first, prepared, seconds = commands[0], [], 0.0
+        first, seconds = commands[0], 0.0
+        prepared: list[QuantumCircuit] = []
         with suppress(Exception):  # That one fails in its own turn.
             for command in commands if self._may_list else ():
                 circuit, length = self._prepared(command)
                 first.check(seconds := seconds + length)
+                if not self._precedents.allow([*prepared, circuit], first.shots):
+                    break
                 prepared.append(circuit)
-        if not prepared:
+        if len(prepared) < 2:
             return []
         try:
             note = self._freed(first)
         except Exception as error:
             return [error]
-        job, commands = None, commands[: len(prepared)]
+        commands = commands[: len(prepared)]
         try:
-            job = self._start(prepared, first)
-            result = self._finished(job, first, note)
+            result = self._finished(self._start(prepared, first), first, note)
             found = positions(result, [each.id for each in commands])
         except Exception as error:
-            if job is None and is_refusal(error):
-                return []
             cause = provider._failure(error)["error"]
+            if not first.abandoned.is_set() and not is_lost(error):
+                self._precedents.list_failed()
+                _log.warning("a list failed on %s, so none is now larger than one that has run: %s", self.name, cause)
             return [QiskitError(f"the job that this circuit was in failed, and may have run it: {cause}")] * len(
                 prepared
             )
         if result.results and not found:
             self._may_list = False
             _log.warning("%s gives results that cannot be told apart, so it now gets single circuits", self.name)
-        return [_own(result, found, each) for each in commands]
+        outcomes = [_own(result, found, each) for each in commands]
+        ran = [circuit for circuit, own in zip(prepared, outcomes, strict=True) if not isinstance(own, Exception)]
+        self._precedents.ran(ran, first.shots)
+        return outcomes
+
+    @property
+    def _note(self) -> JobNote:
+        return JobNote(f"{self._agent} {self.name}", self.backend)
 
     def _freed(self, command: provider.Command) -> JobNote:
         """Ends the job that a crash has left. Only a process that is given a command surely holds the device."""
-        note = JobNote(f"{self._agent} {self.name}", self.backend)
-        if (left := patiently(note.left)) is not None:
+        if (left := (note := self._note).left()) is not None:
             with suppress(Exception):  # Its result is nobody's.
                 _awaited(left, command, self._least_poll, is_unwanted=True)
         note.clear()

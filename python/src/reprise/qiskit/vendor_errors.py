@@ -1,4 +1,4 @@
-"""What a vendor's exception says of the request that raised it. Qiskit leaves that open, so doubt is the default."""
+"""What a vendor's exception says of the request that raised it. Qiskit leaves that open, and words prove nothing."""
 
 import json
 import re
@@ -7,23 +7,12 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import TypeVar
 
-from qiskit.exceptions import QiskitError
-from qiskit.providers import JobError
-
 T = TypeVar("T")
 
 # Together well within the 30 s that the kit waits for a check.
 _PAUSES_S = (0.1, 0.4, 1.5, 2, 2, 2, 2)
 # Vendors and their HTTP libraries have classes of their own, and their packages need not be installed.
 _LOST = re.compile("Timeout|Connect|Transport|Network|Protocol|Unavailable|Server")
-_INVALID = re.compile("Valid|Invalid|Unsupported|Refus|Reject|TooLarge|TooLong|TooMany")
-# Some wrap every failure in one class, and keep only its words.
-_SAYS_LOST = re.compile(
-    r"timeout|timed out|gateway|service unavailable|server error|(http|status|code)\W*5\d\d"
-    r"|connection\W*(error|reset|abort|clos|lost|broke|fail)",
-    re.I,
-)
-_SAYS_UNKNOWN = re.compile(r"not\W?found|no\W?such|unknown\W?job|not exist|\bjob\b.*(expired|deleted|purged)", re.I)
 
 
 def patiently(read: Callable[[], T]) -> T:
@@ -45,22 +34,13 @@ def is_lost(error: BaseException) -> bool:
     return False
 
 
-def is_refusal(error: BaseException) -> bool:
-    """Whether ``backend.run`` objected to what it was given. A JobError says that there is a job."""
-    if is_lost(error) or isinstance(error, JobError) or _says(error, _SAYS_LOST):
-        return False
-    objects = isinstance(error, QiskitError | ValueError | TypeError | NotImplementedError)
-    return objects or any(_http_status(each) >= 400 or _is_named(each, _INVALID) for each in _with_causes(error))
+def is_put_off(error: BaseException) -> bool:
+    """Whether the service has not looked at a request, so that its answer says nothing of what was asked about."""
+    return is_lost(error) or any(_http_status(each) in (401, 403, 429) for each in _with_causes(error))
 
 
-def is_unknown(error: BaseException) -> bool:
-    """Whether the vendor says that it has no such job."""
-    is_missing = isinstance(error, LookupError) or any(_http_status(each) in (404, 410) for each in _with_causes(error))
-    return is_missing or (not is_lost(error) and _says(error, _SAYS_UNKNOWN))
-
-
-def _says(error: BaseException, words: re.Pattern[str]) -> bool:
-    return any(words.search(f"{type(each).__name__} {each}") for each in _with_causes(error))
+def is_missing(error: BaseException) -> bool:
+    return isinstance(error, LookupError) or any(_http_status(each) in (404, 410) for each in _with_causes(error))
 
 
 def _with_causes(error: BaseException | None) -> Iterator[BaseException]:

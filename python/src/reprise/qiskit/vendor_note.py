@@ -10,9 +10,10 @@ from pathlib import Path
 
 from qiskit.providers import BackendV2, JobV1
 
-from .vendor_errors import is_unknown
+from ..errors import RepriseError
+from .vendor_errors import is_missing, is_put_off, patiently
 
-# A vendor may have no clear way to say that it has forgotten a job, and the device must not stay down for that.
+# A vendor may answer for a forgotten job as if it had failed itself, and the device must not stay down for that.
 _DOUBTED_FOR_S = 3600
 _log = logging.getLogger("reprise.provider")
 
@@ -47,27 +48,46 @@ class JobNote:
             _log.warning("cannot note a vendor's job, which would go on after a crash; set XDG_STATE_HOME: %s", error)
 
     def left(self) -> JobV1 | None:
-        """Returns the job that nobody has seen end. Raises if the vendor gives no word of it."""
+        """Returns the job that nobody has seen end. Raises while the vendor cannot be asked.
+
+        One that can be asked, and keeps failing to find the job, has forgotten it.
+        """
         job_id, age = "", 0.0
         with suppress(OSError):
             job_id, age = self._path.read_text(), time.time() - self._path.stat().st_mtime
-        if not (job_id and self._retrieve):
+        if not (job_id and (retrieve := self._retrieve)):
             return None
         _log.warning(
             "the vendor's job %s may still run, so no other starts; delete %s to forget it", job_id, self._path
         )
         try:
-            if (job := self._retrieve(job_id)) is not None:
-                with suppress(NotImplementedError):
-                    job.status()  # Retrieving may ask the vendor nothing.
-            return job
+            job = patiently(lambda: _found(retrieve, job_id))
         except Exception as error:
-            if not is_unknown(error) and age < _DOUBTED_FOR_S:
-                raise
-            _log.warning("the vendor no longer knows job %s: %s", job_id, error)
-            return None
+            if is_put_off(error) and age < _DOUBTED_FOR_S:
+                raise RepriseError(
+                    f"cannot ask the vendor about its job {job_id}, which may still run: {error}"
+                ) from error
+            job = None
+        if job is None:
+            _log.warning("the vendor no longer knows job %s", job_id)
+            with suppress(OSError):
+                if self._path.read_text() == job_id:  # Another process on this machine may hold the device.
+                    self.clear()
+        return job
 
     def clear(self) -> None:
         if self._retrieve:
             with suppress(OSError):
                 self._path.unlink()
+
+
+def _found(retrieve: Callable[[str], JobV1], job_id: str) -> JobV1 | None:
+    try:
+        if (job := retrieve(job_id)) is not None:
+            with suppress(NotImplementedError):
+                job.status()  # Retrieving may ask the vendor nothing.
+        return job
+    except Exception as error:
+        if is_missing(error):
+            return None
+        raise

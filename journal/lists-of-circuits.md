@@ -101,5 +101,4 @@ A cache of templates and their texts would save at most 1 ms there, or about 0.6
 - The device waits for a round trip after a session's first command, after a failure, between two batches, and between two of a vendor's jobs.
 - If an outcome or a shot finds the session's mailbox full, the device has not failed, so the next commands run before that one's second try.
 - An agent that is built on no kit, and ignores `follows`, lets commands overtake a failed one.
-- In a booking, a cancelled batch's flight still runs.
 - A vendor's job has at most 256 commands, or any number of rows up to `max_circuits`. Its circuits run again in a later window if a revocation cancels it.

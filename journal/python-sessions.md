@@ -73,7 +73,7 @@ silence, and the first three answers above taken out.
 - Samplers and `memory=True` fail on a device that gives no single shots, and any circuit on one that gives no counts.
 - The `Estimator` takes projectors in observables, up to 10 in a term. Classical expressions of type `Uint` wrap at their Qiskit type.
 - `retrieve_job` brings back each circuit's `metadata`, except entries that are not plain JSON or are over 64 KiB. The result's `backend_name` is true of the device that ran it, whichever backend reads it.
-- `cancel` leaves a session or booking as it is. In a booking, the device still runs the circuits that were [sent ahead](lists-of-circuits.md).
+- `cancel` leaves a session or booking as it is. In a booking, the device finishes the circuit that it has begun, and the rest are [withdrawn](bugs/cancelled-commands-ran.md).
 - When a command runs in pieces, whole-number `counts` add up, a list of `samples` is extended, and `phases` is the last. Any other entry,
   or an outcome that is no dict, fails the command with `limit`; Qiskit's runs drop such entries.
   So does one sample or shot of over 4 MB, or that much of an outcome beside its `counts` and `samples`. `job.commands()` still has it.

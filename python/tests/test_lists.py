@@ -62,6 +62,21 @@ def test_no_command_that_was_sent_ahead_overtakes_one_that_fails_or_is_split(cli
     assert order == sorted(order) and {n for n, times in Counter(order).items() if times > 1} == {20}
 
 
+def test_a_booking_withdraws_what_it_has_sent_ahead_for_a_batch_that_is_cancelled(client, admin):
+    with client.book("beta/q0", 600) as booking:
+        booking.submit([spelling(0)]).result(PATIENCE_S)
+        admin.tune("beta/q0", shot_s=60)
+        try:
+            batch = booking.submit([spelling(1)] * 3)
+            eventually(lambda: len(list(booking.job.commands())) > 2)
+            batch.cancel()
+            assert spelled(batch.result(PATIENCE_S)) == ["cancelled"] * 3
+            eventually(lambda: list(booking.job.commands())[-1].request.get("withdraws"))
+        finally:
+            admin.tune("beta/q0", shot_s=0.000002)
+        booking.cancel()
+
+
 def test_a_run_frees_its_device_though_its_client_never_closes_the_session(client):
     session = client.session("alpha/q0", idle=60)
     session._submit([spelling(1)], 1, {"stream": False, "alone": True}).result(PATIENCE_S)

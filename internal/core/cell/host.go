@@ -12,7 +12,7 @@ import (
 
 // host is the functions that programs can call. Languages before the queue had fewer parameters, and their errors say so.
 var (
-	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?, timed?, joins?")
+	host             = newHost(queueOptions, ", wait?", ", once?, packed?, follows?, timed?, joins?, withdraws?")
 	hostBeforeTimes  = newHost(queueOptions, ", wait?", ", once?, packed?, follows?")
 	hostBeforeChains = newHost(queueOptions, ", wait?", ", once?, packed?")
 	hostBeforeQueue  = newHost("", "", "")
@@ -69,6 +69,7 @@ func newHost(moreOfBook, moreOfRefresh, moreOfRun string) *vm.Host {
 		// to count or limit that time (journal/bugs/a-drain-used-up-a-jobs-time.md).
 		// joins lets a command that follows share a vendor's job with those before it. It is off, as the command then runs even if one of
 		// those fails: set it if only their order matters (journal/lists-of-circuits.md).
+		// withdraws is how a program takes back what it has sent ahead, without giving up its window (journal/bugs/cancelled-commands-ran.md).
 		active("run", "reservation, command, shots?, inputs?, stream?, wait?"+moreOfRun, hostRun),
 	)
 }

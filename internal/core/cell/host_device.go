@@ -181,7 +181,7 @@ func hostRun(c *Cell, a *arguments) (vm.Value, error) {
 	if a.err != nil {
 		return vm.None, a.err
 	}
-	text, err := c.commandJSON(a.at(1), shots, a.at(3), a.flag(4, false), a.flag(7, false), a.flag(8, false), a.flag(9, false), a.flag(10, false))
+	text, err := c.commandJSON(a.at(1), shots, a.at(3), a.flag(4, false), a.flag(7, false), a.flag(8, false), a.flag(9, false), a.flag(10, false), a.flag(11, false))
 	if err != nil {
 		return vm.None, err
 	}
@@ -197,7 +197,7 @@ func hostRun(c *Cell, a *arguments) (vm.Value, error) {
 	return vm.Int(int64(cmd.id)), nil
 }
 
-func (c *Cell) commandJSON(program vm.Value, shots int64, inputs vm.Value, stream, packed, follows, timed, joins bool) (string, error) {
+func (c *Cell) commandJSON(program vm.Value, shots int64, inputs vm.Value, stream, packed, follows, timed, joins, withdraws bool) (string, error) {
 	var err error
 	if inputs.IsNone() {
 		if inputs, err = c.m.Dict(); err != nil {
@@ -216,6 +216,9 @@ func (c *Cell) commandJSON(program vm.Value, shots int64, inputs vm.Value, strea
 	}
 	if joins {
 		entries = append(entries, vm.String("joins"), vm.Bool(true))
+	}
+	if withdraws { // Agents look for it at the end.
+		entries = append(entries, vm.String("withdraws"), vm.Bool(true))
 	}
 	body, err := c.m.Dict(entries...)
 	if err != nil {

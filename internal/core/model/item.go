@@ -31,6 +31,9 @@ const (
 // Its program hears that the window has ended, so no later command may run in it.
 const NoTimeLeft = "window_ended: "
 
+// Withdrawn is the error of a command that withdraws, and of those before it that had not begun.
+const Withdrawn = "withdrawn before it began"
+
 // PassedOver is the error of a command that follows one which failed.
 const PassedOver = "passed over, as the command before it failed"
 

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"strings"
+
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 )
@@ -15,6 +17,9 @@ const (
 	maxQueuedBytes = 128 << 20
 	maxJobBytes    = maxQueuedBytes / 8
 )
+
+// withdrawal ends the JSON of a command that takes back the ones before it. It acts when it arrives, and not in its turn.
+const withdrawal = `"withdraws":true}`
 
 // pool counts the bytes of the commands that wait for their turn.
 type pool struct {
@@ -39,6 +44,9 @@ func (a *Agent) receiveCommand(m *meshpb.Command) {
 	w, number := a.windows[windowID{cell, m.GetReservation()}], m.GetNumber()
 	if w == nil || w.until <= w.Start || number < w.nextCommand || number-w.nextCommand >= maxCommandsAhead || w.queued[number] != nil {
 		return
+	}
+	if strings.HasSuffix(m.GetPayload().GetJson(), withdrawal) {
+		w.withdrawnThrough = max(w.withdrawnThrough, number)
 	}
 	command := &Command{
 		Window: &w.Window, Number: number, Tag: m.GetTag(), Payload: m.GetPayload(), MayEndEarly: a.lease.inForce, StartBy: &a.lease.startBy,
@@ -79,7 +87,7 @@ func (a *Agent) startCommand(now model.Time, w *window) {
 	if command == nil || !w.contains(now) || !a.trace(command.sentIn) {
 		return
 	}
-	command.AfterFailure = command.AfterFailure || w.failed
+	command.AfterFailure, command.Withdrawn = command.AfterFailure || w.failed, command.Number <= w.withdrawnThrough
 	a.driver.Start(now, a.takeNext(now, w))
 }
 

@@ -67,6 +67,9 @@ type window struct {
 	suspended   bool
 	suspendedAt model.Time
 
+	// No command up to withdrawnThrough is to begin.
+	withdrawnThrough uint64
+
 	nextCommand uint64
 	queued      map[uint64]*Command // by number
 	running     *Command

@@ -161,6 +161,8 @@ type Command struct {
 	StartBy *atomic.Int64
 	// AfterFailure says that the command before it in its window did not succeed. It is set before Start.
 	AfterFailure bool
+	// Withdrawn says that it must not run, but fail with model.Withdrawn. It too is set before Start.
+	Withdrawn bool
 
 	cameAt, startedAt model.Time
 	sentIn            model.Epoch

@@ -241,6 +241,7 @@ type scriptedDriver struct {
 	through      model.Time
 
 	started     []string
+	withdrawn   []uint64
 	acquiredAt  []model.Time
 	lost, saved int
 	replies     []agent.Reply
@@ -276,6 +277,9 @@ func (d *scriptedDriver) Start(now model.Time, c *agent.Command) {
 	busy := slices.ContainsFunc(d.running, func(r runningCommand) bool { return r.Window == c.Window })
 	if w := c.Window; busy || d.open[w.Device] != w || now < w.Start || now >= w.End {
 		d.t.Errorf("started command %d of %+v at %d; busy: %v", c.Number, w, now, busy)
+	}
+	if c.Withdrawn {
+		d.withdrawn = append(d.withdrawn, c.Number)
 	}
 	d.started = append(d.started, fmt.Sprint(c.Window.Reservation, ":", c.Number))
 	d.running = append(d.running, runningCommand{c, now + model.Time(commandTime)})

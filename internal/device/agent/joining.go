@@ -9,7 +9,7 @@ func (r reporter) Waiting(running *Command, most int) (next []*Command) {
 	if w == nil || w.running != running {
 		return nil
 	}
-	for number := w.nextCommand; len(next) < most && w.queued[number] != nil; number++ {
+	for number := w.nextCommand; len(next) < most && w.queued[number] != nil && number > w.withdrawnThrough; number++ {
 		next = append(next, w.queued[number])
 	}
 	return next

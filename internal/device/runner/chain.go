@@ -8,8 +8,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/device/agent"
 )
 
-// errPassedOver has a text that sessions know.
-var errPassedOver = errors.New(model.PassedOver)
+// These have texts that sessions know.
+var errPassedOver, errWithdrawn = errors.New(model.PassedOver), errors.New(model.Withdrawn)
 
 // isPassedOver reports whether a command follows one which failed. It must not overtake another try of that.
 func isPassedOver(command *agent.Command) bool {

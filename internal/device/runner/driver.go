@@ -136,7 +136,10 @@ func (d *Driver) Launch(now model.Time, command *agent.Command, run func(*Task))
 	}
 	t := newTask(now, command, dev.description)
 	t.closing = d.closing
-	if dev.task = t; dev.spent == command.Window || command.Window.Spent {
+	if dev.task = t; command.Withdrawn {
+		t.Fail(errWithdrawn)
+		return
+	} else if dev.spent == command.Window || command.Window.Spent {
 		t.Fail(errSpent)
 		return
 	}

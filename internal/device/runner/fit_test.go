@@ -87,3 +87,12 @@ func TestNoDriverSeesACommandThatIsPassedOver(t *testing.T) {
 		}
 	})
 }
+
+func TestNoDriverSeesACommandThatIsWithdrawn(t *testing.T) {
+	d, answer := New("p", []*reprisev1.Device{{}}), &lastAnswer{}
+	defer d.Close()
+	d.Launch(0, &agent.Command{Window: &agent.Window{End: model.Time(time.Hour)}, Withdrawn: true}, func(*Task) { t.Error("it ran") })
+	if d.Poll(0, answer); answer.text != model.Withdrawn {
+		t.Errorf("the answer is %q", answer.text)
+	}
+}

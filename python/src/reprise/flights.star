@@ -19,6 +19,9 @@ PASSED_OVER, CANNOT_FOLLOW = "device_error: passed over, as the command before i
 # The last release's agent says this. It takes commands that follow as one job in any case.
 CANNOT_JOIN = 'unknown field "joins"'
 
+# A device says this of the commands that were taken back.
+WITHDRAWN = "device_error: withdrawn before it began"
+
 # A script's session that a loss has set back looks at least this often whether it may go on.
 RAREST_ASKING = 30.0
 
@@ -27,7 +30,7 @@ def new_flight():
 
     It is "set_back" if a recovery or restore has taken that, and then "waits" for leave to repeat its tasks.
     """
-    return dict(tasks = {}, shots = 0, bytes = 0, open = True, broken = False, again = [], lost = None, set_back = False, waits = False, began = now(), done = 0)
+    return dict(tasks = {}, shots = 0, bytes = 0, open = True, broken = False, withdrawn = False, again = [], lost = None, set_back = False, waits = False, began = now(), done = 0)
 
 def launch(state, args, request, flight, task):
     """Starts a task's next piece. Only one that is all of its task can be followed, since no success of that leads to another."""
@@ -71,6 +74,12 @@ def send_ahead(state, args, request, flight, tasks):
         if is_begun or flight["shots"] + all_shots(task) > shots or flight["bytes"] + task["bytes"] > bytes:
             return
         launch(state, args, request, flight, begun(tasks.pop()))
+
+def withdraw(state, flight):
+    """Takes back the pieces that the device has not begun. The last release's agent refuses that, and runs them."""
+    if not flight["withdrawn"] and "withdraws" in dir(run):
+        flight.update(withdrawn = True, broken = True)
+        run(state["window"], "", shots = 1, wait = False, **{"withdraws": True})
 
 def note_news(state, flight, m):
     flight["set_back"] = flight["set_back"] or (m.kind == "fault" and m.error == "outcome_unknown")
@@ -118,6 +127,8 @@ def await_outcome(state, request, flight):
                 return None
         elif m.kind != "result" and m.kind != "timeout":
             note_news(state, flight, m)
+            if state["absent"] and len(flight["tasks"]) > 1:
+                withdraw(state, flight)
         elif m.command not in flight["tasks"]:
             continue
         elif m.last:
@@ -130,6 +141,8 @@ def await_outcome(state, request, flight):
 
 def was_held_back(state, flight, task, m):
     """Says whether a piece failed only because of one before it or of an option that its agent lacks, and so has not had a try."""
+    if m.error == WITHDRAWN and flight["withdrawn"]:
+        return True
     if m.error and m.error.endswith(CANNOT_TIME) and task["timed"]:
         state["is_told"] = False
         return True
@@ -221,6 +234,8 @@ def run_flight(state, args, request, tasks):
         let_go(state, args, flight["lost"])
     elif flight["tasks"] and args["renew"]:
         let_go(state, args, "cancelled")  # only that stops the device
+    elif flight["tasks"]:
+        withdraw(state, flight)
     return goes_on
 
 def index_of(task):

@@ -279,6 +279,7 @@ func (a *Agent) heartbeat() {
 	}
 	a.changed = false
 	a.askTime()
+	a.askAfterCommands()
 	a.forgetClosed()
 	if !a.departure.finished() {
 		a.account()

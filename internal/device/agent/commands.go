@@ -69,6 +69,16 @@ func (a *Agent) receiveCommand(m *meshpb.Command) {
 	a.due = true
 }
 
+// askAfterCommands keeps in touch with the lanes of idle windows. If it cannot reach one's leader, that has a follower stand in.
+func (a *Agent) askAfterCommands() {
+	now := a.now()
+	for _, d := range a.devices {
+		if w := d.acquired; w != nil && w.running == nil && !w.runsFreely && max(w.Start, w.answeredAt)+lateNews <= now {
+			a.outbox.producer.Suspect(w.Cell.Lane())
+		}
+	}
+}
+
 func (c *Command) size() int {
 	const overhead = 256
 	return overhead + len(c.Payload.GetRaw()) + len(c.Payload.GetJson())

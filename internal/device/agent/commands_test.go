@@ -30,3 +30,15 @@ func TestAWithdrawalTakesBackOnlyTheEarlierCommandsThatHaveNotBegun(t *testing.T
 	}
 	w.checkStarted("1:1", "1:2", "1:3", "1:4")
 }
+
+// Only its questions show that it cannot reach the lane's leader, and needs a follower to stand in.
+func TestAnAgentAsksAfterTheLaneOfAWindowThatHasNoCommands(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grant(1, 0, 5*time.Second, time.Minute)
+	if w.runTo(5 * time.Second); w.askedAt != 0 {
+		t.Errorf("it asked at %v, with no window open", w.askedAt)
+	}
+	if w.runTo(6 * time.Second); w.askedAt == 0 {
+		t.Error("it has not asked")
+	}
+}

@@ -51,6 +51,9 @@ type world struct {
 	frozen bool
 	seqs   map[[2]uint64]uint64 // by source and lane
 
+	// askedAt is when the agent last asked who leads the holder's lane.
+	askedAt time.Duration
+
 	controls []*journalpb.Control
 	items    []savedItem
 	// revokedIn is the epoch of the latest revocation.
@@ -91,6 +94,9 @@ func (w *world) serve(env actor.Env, from actor.Addr, msg any) {
 	}
 	if question, ok := msg.(*meshpb.GetTime); ok && !w.stepped {
 		env.Send(from, &meshpb.Time{Question: question, Time: int64(at(w.sim.Now()))})
+	}
+	if _, asks := msg.(*meshpb.WhoLeads); asks && env.Self().Port == actor.LanePort(holder.Lane()) {
+		w.askedAt = w.sim.Now()
 	}
 	offer, ok := msg.(*meshpb.Offer)
 	if !ok {

@@ -40,8 +40,9 @@ type agentWatch struct {
 	addr    actor.Addr
 	expires time.Duration
 	silent  int
-	// drain is the one whose time silent counts toward.
-	drain *journalpb.AgentDrain
+	// silent is that of incarnation, and counts toward the time of drain.
+	incarnation uint64
+	drain       *journalpb.AgentDrain
 	// changes are the latest updates, which together lead from the Since of the first to now.
 	changes []*meshpb.ScheduleUpdate
 	// changed is the epoch from which the schedule is known to have stayed the same.
@@ -144,6 +145,9 @@ func (h *Host) reportSilentAgents() {
 	counting := h.leading() && h.advances()
 	for _, agent := range h.grid.Agents() {
 		a := h.agent(agent.Node)
+		if a.incarnation != agent.Incarnation && agent.Incarnation != 0 {
+			a.incarnation, a.silent = agent.Incarnation, 0
+		}
 		if a.silent++; !counting || len(agent.Up)+len(agent.Kept) == 0 && !h.hasLease(agent) {
 			a.silent = 0
 		}

@@ -46,11 +46,15 @@ func newWatched() watched {
 	env := actortest.NewEnv(actor.Addr{Node: firstJournal, Port: actor.PortGrid})
 	w := watched{&Host{env: env, grid: grid.New(), leader: firstJournal}, env}
 	w.pass(copies.TickEvery, nil)
-	w.take(incarnation, &journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: &journalpb.AgentStart{
+	w.start(incarnation)
+	return w
+}
+
+func (w watched) start(source uint64) {
+	w.take(source, &journalpb.Control{Kind: &journalpb.Control_AgentStart{AgentStart: &journalpb.AgentStart{
 		Provider: "p", Devices: []*reprisev1.Device{{Name: "p/0", Domain: reprisev1.Domain_DOMAIN_QUANTUM}}, Terms: new(journalpb.Terms),
 	}}})
 	w.pass(copies.TickEvery, nil)
-	return w
 }
 
 func (w watched) take(source uint64, control *journalpb.Control) {
@@ -104,6 +108,16 @@ func TestWindowsWaitForTheFirstCheckOfASuccessorThatHasBeenCalled(t *testing.T) 
 	w.standBy(seat, new(meshpb.StandBy))
 	if w.revokesWithin(32*time.Second) || !w.revokesWithin(10*time.Second) {
 		t.Error("the windows did not wait for as long as a first check may take, and a little more")
+	}
+}
+
+func TestASuccessorIsNotBlamedForTheSilenceBeforeItsStart(t *testing.T) {
+	w := newWatched()
+	w.handOver()
+	w.pass(5*time.Second, nil)
+	w.start(incarnation + 1)
+	if w.pass(time.Second, nil); len(actortest.Take[*meshpb.Offer](w.env)) > 0 {
+		t.Error("its lease was stopped before any follower had been asked")
 	}
 }
 

@@ -124,7 +124,7 @@ func New(env actor.Env, cfg Config) *Lane {
 	l := &Lane{config: cfg, env: &hop.Env{Env: env}, askers: askers{}, unvouched: true}
 	l.log = &logbook.Log{Env: env, Lane: cfg.ID, Store: cfg.Log}
 	if l.links = reach.New(l.log); cfg.ID == model.ControlLane {
-		l.standby = control.NewStandby(l.log, cfg.ClockID)
+		l.standby = control.NewStandby(l.env, l.log, cfg.ClockID)
 	}
 	l.log.Ledger, l.feeder = l.loadLedger(), feed.New(l.log)
 	var tap actor.Port

@@ -96,6 +96,20 @@ func TestAnAgentIsServedThroughAFollower(t *testing.T) {
 	}
 }
 
+// One that has just started follows no schedule until it knows the time.
+func TestAnAgentIsToldTheTimeThroughAFollower(t *testing.T) {
+	t.Parallel()
+	w, told := newWorld(2, nil), false
+	cutOffForGood(w, model.ControlLane, model.Agent, bothWays)
+	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
+		told = told || is[*meshpb.Time](msg) && to.Node.Role() == model.Agent && w.net.Now() > 2*time.Second && uint32(from.Node) != w.topology.Lanes[0].Replicas[0]
+		return true
+	})
+	if violations := w.run().Violations; len(violations) > 0 || !told {
+		t.Errorf("told: %t; violations: %v", told, violations)
+	}
+}
+
 // The leader still hears such a follower, which keeps asking for votes.
 func TestAFollowerThatCannotHearItsLeaderIsNoAgentsWay(t *testing.T) {
 	t.Parallel()

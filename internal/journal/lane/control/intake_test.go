@@ -20,7 +20,7 @@ func smallLeader() (*Leader, *actortest.Env) {
 	env := actortest.NewEnv(actor.Addr{Node: model.NodeOf(model.Journal, 1)})
 	log := &logbook.Log{Env: env, Ledger: ledger.New(model.ControlLane), Topology: &journalpb.Topology{Lanes: []*journalpb.LaneConfig{{}, {}}}}
 	log.Ledger.Topology = log.Topology
-	c := NewStandby(log, 0).Lead(env, logbook.NewWriter(env, log, 1, model.Semantics, nil), Settings{MemoryBytes: 1 << 30})
+	c := NewStandby(env, log, 0).Lead(env, logbook.NewWriter(env, log, 1, model.Semantics, nil), Settings{MemoryBytes: 1 << 30})
 	c.intake.room = 204 << 20
 	return c, env
 }

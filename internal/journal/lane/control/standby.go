@@ -41,8 +41,8 @@ type Standby struct {
 }
 
 // NewStandby takes the id of the node's clock, as in its samples.
-func NewStandby(log *logbook.Log, clockID uint64) *Standby {
-	return &Standby{env: log.Env, log: log, hearsay: hearsay{}, clocks: clock.NewKeeper(log, clockID)}
+func NewStandby(env actor.Env, log *logbook.Log, clockID uint64) *Standby {
+	return &Standby{env: env, log: log, hearsay: hearsay{}, clocks: clock.NewKeeper(log, clockID)}
 }
 
 // Receive handles msg and returns true if it is the standby's.

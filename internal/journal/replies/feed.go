@@ -12,8 +12,12 @@ import (
 const (
 	// A listener that is far behind gets burstMessages at a time, each from up to longestScan batches, and the next when it has answered.
 	burstMessages, longestScan = 16, 4096
+	// All listeners wait while a burst is made. So it ends after burstBatches of the listener's own, about as many as pass in half a second.
+	burstBatches = 1024
 	// In each tick, a gateway gets spareBytes of a lane's payloads that nobody listens for there. A flood must not be sent to every node.
 	spareBytes = 512 << 10
+	// A small payload costs little more than its head, and another's flood must not send its session to the logs.
+	smallBody = 256
 	// A listener hears from a leader every liveEvery, at every other tick, also if nothing has changed.
 	liveEvery = 190 * time.Millisecond
 	// A quiet gateway hears from it at every quietTicks, and does not answer.
@@ -60,10 +64,10 @@ func (f *feed) tick(env actor.Env) {
 
 func (f *feed) send(env actor.Env, probe bool) {
 	f.unsent = 0
-	for n := 1; ; n++ {
-		m := f.next()
+	for n, left := 1, burstBatches; ; n++ {
+		m := f.next(&left)
 		done := f.sent == f.log().end()
-		if f.awaited, m.Probe = false, done && probe || !done && n == burstMessages; m.Probe {
+		if f.awaited, m.Probe = false, done && probe || !done && (n == burstMessages || left == 0); m.Probe {
 			f.probedAt = env.Uptime()
 		}
 		if env.Send(f.listener.addr, m); done || m.Probe {
@@ -73,18 +77,21 @@ func (f *feed) send(env actor.Env, probe bool) {
 	}
 }
 
-func (f *feed) next() *meshpb.Replies {
+// next counts the batches that it takes off left.
+func (f *feed) next(left *int) *meshpb.Replies {
 	l, r := f.log(), f.reign
 	m := &meshpb.Replies{Lane: uint32(r.Lane), Term: r.Term, From: f.sent, Lacks: uint64(r.Lacks), Ended: uint64(r.Ended), Lanes: uint32(r.Lanes), Round: f.round}
 	if f.sent < l.first {
 		f.sent, m.Lacks = l.first, max(m.Lacks, uint64(l.evicted))
 	}
-	for end := min(l.end(), f.sent+longestScan); f.sent < end && len(m.Packed) < batchBytes; f.sent++ {
-		switch b := &l.batches[f.sent-l.first]; {
-		case b.agent != f.listener.agent():
-		case m.Packed == nil:
+	for end := min(l.end(), f.sent+longestScan); f.sent < end && len(m.Packed) < batchBytes && *left > 0; f.sent++ {
+		b := &l.batches[f.sent-l.first]
+		if b.agent != f.listener.agent() {
+			continue
+		}
+		if *left--; m.Packed == nil {
 			m.Packed = slices.Clip(f.trim(b))
-		default:
+		} else {
 			m.Packed = append(m.Packed, f.trim(b)...)
 		}
 	}
@@ -101,11 +108,11 @@ func (f *feed) trim(b *batch) (packed []byte) {
 	} else if len(b.packed) <= f.spare {
 		f.spare -= len(b.packed)
 		return b.packed
+	} else if b.largestBody <= smallBody {
+		return b.packed
 	}
-	// A small payload costs little more than its head, and another's flood must not send its session to the logs.
-	const small = 256
 	for r := range All(b.packed) {
-		if len(r.Body) > small && !f.listener.awaits[model.Mailbox(r.Address)] {
+		if len(r.Body) > smallBody && !f.listener.awaits[model.Mailbox(r.Address)] {
 			r.Flags, r.Body = Omitted, nil
 		}
 		packed = r.Append(packed)

@@ -29,23 +29,25 @@ type log struct {
 
 type batch struct {
 	// agent is the one that the replies are to, or 0.
-	agent  model.NodeID
-	packed []byte
-	latest model.Epoch
-	at     time.Duration
+	agent       model.NodeID
+	packed      []byte
+	largestBody int
+	latest      model.Epoch
+	at          time.Duration
 }
 
 func (l *log) end() uint64 { return l.first + uint64(len(l.batches)) }
 
-func (l *log) add(agent model.NodeID, packed []byte, epoch model.Epoch, now time.Duration) {
+func (l *log) add(agent model.NodeID, packed []byte, reply *Reply, now time.Duration) {
 	at := slices.IndexFunc(l.open, func(b batch) bool { return b.agent == agent })
 	if at < 0 {
 		at, l.open = len(l.open), append(l.open, batch{agent: agent, at: now})
 	}
 	b := &l.open[at]
+	b.largestBody = max(b.largestBody, len(reply.Body))
 	// A program may make up any number of agents, which must not lengthen the search above.
 	const maxOpen = 64
-	if b.packed, b.latest = append(b.packed, packed...), max(b.latest, epoch); len(b.packed) >= batchBytes || len(l.open) >= maxOpen {
+	if b.packed, b.latest = append(b.packed, packed...), max(b.latest, reply.Epoch); len(b.packed) >= batchBytes || len(l.open) >= maxOpen {
 		l.close()
 	}
 }

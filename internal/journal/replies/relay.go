@@ -147,9 +147,9 @@ func (of *reign) add(replies [][]byte, now time.Duration) {
 		}
 		agent := AgentAt(reply.Address)
 		if agent != 0 {
-			of.toAgents.add(agent, packed, reply.Epoch, now)
+			of.toAgents.add(agent, packed, &reply, now)
 		} else {
-			of.toSessions.add(0, packed, reply.Epoch, now)
+			of.toSessions.add(0, packed, &reply, now)
 		}
 		for _, f := range of.feeds {
 			if agent == 0 {

@@ -253,3 +253,19 @@ func TestAQuietGatewayHearsLittleHoldsNothingBackAndMissesNothing(t *testing.T) 
 		t.Errorf("once woken, it has reply %d of %d, after %d losses: %v", s.last, owed, s.notices, s.broken)
 	}
 }
+
+func TestAGatewayThatStartsGetsALongLogInSmallTurns(t *testing.T) {
+	s, most := newScenario(1, gateway), 0
+	for range 10 * burstBatches {
+		s.epoch++
+		s.turnOfRelay()
+	}
+	for owed := s.epoch; s.last < owed && s.epoch < owed+100; {
+		before := s.sent
+		most = max(most, s.run(step).sent-before)
+	}
+	// A tick and an answer may each start a burst.
+	if err := s.heal(); err != nil || s.notices > 0 || most > 2*burstBatches {
+		t.Errorf("it was sent %d replies at once, and told of %d losses: %v", most, s.notices, err)
+	}
+}

@@ -12,6 +12,8 @@ import (
 const (
 	earlyInputs = 200_000
 	earlyPeriod = model.Time(time.Second)
+	// Every host of the grid saves about bytesPerCell for a cell, whose own size is unknown until it has been saved once.
+	bytesPerCell = 512
 )
 
 // A shard that waits for a copy to catch up cannot lose another. So one also comes early once it would spare
@@ -23,14 +25,15 @@ const (
 
 // checkpointPeriod shortens the usual one if the data lanes have done much work on little state.
 func (s *Standby) checkpointPeriod(usual model.Time) model.Time {
-	var inputs, bytes uint64
+	var inputs, bytes, cells uint64
 	var shorthandedCores float64
 	for lane := range s.reports {
 		report := s.report(lane)
 		inputs, bytes = inputs+report.GetInputsSinceCheckpoint(), bytes+report.GetCellBytes()
+		cells += uint64(report.GetCells())
 		shorthandedCores += float64(report.GetShorthandedMillicores()) / 1000
 	}
-	if inputs >= earlyInputs+bytes {
+	if inputs >= earlyInputs+bytes+cells*bytesPerCell {
 		return min(usual, earlyPeriod)
 	}
 	const fixedBytes = 4 << 20 // stand for the grid, and for the files of all shards

@@ -38,3 +38,13 @@ func TestACheckpointComesEarlyForACopyOnlyOnceItSparesMoreThanItCosts(t *testing
 		}
 	}
 }
+
+func TestManyJobsThatWereNeverSavedCountAsMuchState(t *testing.T) {
+	const usual = model.Time(30 * time.Second)
+	for cells, want := range map[uint32]model.Time{10: earlyPeriod, 10_000: usual} {
+		l := &Standby{reports: []*laneReport{nil, {LaneReport: &meshpb.LaneReport{InputsSinceCheckpoint: 10 * earlyInputs, Cells: cells}}}}
+		if got := l.checkpointPeriod(usual); got != want {
+			t.Errorf("with %d cells, the period is %v", cells, time.Duration(got))
+		}
+	}
+}

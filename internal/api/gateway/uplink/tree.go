@@ -18,12 +18,19 @@ const (
 	// staleAfter is the age of its latest seal at which a source is taken to have stopped. An idle cluster
 	// seals twice a second. The wall clock may be wrong, so a source that brings no later seal for as long has stopped too.
 	staleAfter = 1600 * time.Millisecond
+	// Clients' messages wait while the gateway sends news. So a child that is behind gets catchUpJobs in each catchUpGap, which is far more than arise.
+	catchUpJobs, catchUpGap = 512, 2 * time.Millisecond
 )
 
 type child struct {
 	addr    actor.Addr
 	expires time.Duration
+	// resumesAfter, unless it is 0, is the epoch after which it has yet to be sent what it missed.
+	resumesAfter uint64
 }
+
+// catchUp is the timer for the next turn of a child that is behind.
+type catchUp actor.Addr
 
 // sourceOf returns who passes updates to a node's gateway.
 func sourceOf(topology *journalpb.Topology, node model.NodeID) actor.Addr {
@@ -69,19 +76,46 @@ func (c *carrier) adoptChild(addr actor.Addr, watch *meshpb.WatchGrid) {
 		return
 	}
 	c.children = slices.DeleteFunc(c.children, func(known child) bool { return now > known.expires })
-	at := slices.IndexFunc(c.children, func(known child) bool { return known.addr == addr })
-	if at >= 0 {
-		c.children[at].expires = now + childLease
-	} else {
-		c.children = append(c.children, child{addr, now + childLease})
-	}
-	if watch.Epoch != 0 {
-		missed, _, _ := c.uplink.Jobs.After(watch.Epoch)
-		for _, update := range missed {
-			c.env.Send(addr, update)
+	known := c.childAt(addr)
+	if known == nil {
+		c.children = append(c.children, child{addr: addr})
+		if known = c.childAt(addr); watch.Epoch == 0 && latest.Epoch != 0 {
+			c.env.Send(addr, latest)
 		}
 	}
-	if latest.Epoch != 0 && (at < 0 || watch.Epoch != 0) {
+	if known.expires = now + childLease; watch.Epoch != 0 {
+		underWay := known.resumesAfter != 0
+		if known.resumesAfter = watch.Epoch; !underWay {
+			c.sendMissed(addr)
+		}
+	}
+}
+
+func (c *carrier) childAt(addr actor.Addr) *child {
+	if at := slices.IndexFunc(c.children, func(known child) bool { return known.addr == addr }); at >= 0 {
+		return &c.children[at]
+	}
+	return nil
+}
+
+// sendMissed gives a child that is behind one turn.
+func (c *carrier) sendMissed(addr actor.Addr) {
+	behind := c.childAt(addr)
+	if behind == nil || behind.resumesAfter == 0 {
+		return
+	}
+	missed, _, _ := c.uplink.Jobs.After(behind.resumesAfter)
+	jobs := 0
+	for _, update := range missed {
+		if jobs >= catchUpJobs {
+			c.env.After(catchUpGap, catchUp(addr))
+			return
+		}
+		c.env.Send(addr, update)
+		behind.resumesAfter, jobs = update.Epoch, jobs+max(1, len(update.Jobs))
+	}
+	behind.resumesAfter = 0
+	if latest := c.uplink.Jobs.latest(); latest.Epoch != 0 {
 		c.env.Send(addr, latest)
 	}
 }
@@ -97,7 +131,7 @@ func (c *carrier) takeUpdate(from actor.Addr, update *meshpb.GridUpdate) {
 		c.standInAt = c.env.Uptime()
 	}
 	for _, child := range c.children {
-		if c.env.Uptime() <= child.expires {
+		if c.env.Uptime() <= child.expires && child.resumesAfter == 0 {
 			c.env.Send(child.addr, update)
 		}
 	}

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,9 @@ type addressed struct {
 
 func (e *addressing) Send(to actor.Addr, msg any) { e.sent = append(e.sent, addressed{to, msg}) }
 
+// After is for timers that are far shorter than a seal.
+func (e *addressing) After(_ time.Duration, msg any) { e.Send(e.Self(), msg) }
+
 func journalNode(number int) model.NodeID { return model.NodeOf(model.Journal, number) }
 
 func newTestTree() *testTree {
@@ -115,6 +119,8 @@ func (tree *testTree) deliver() {
 					tree.carriers[m.to.Node].takeUpdate(env.Self(), update)
 				} else if watch, ok := m.msg.(*meshpb.WatchGrid); ok {
 					tree.carriers[m.to.Node].adoptChild(env.Self(), watch)
+				} else if behind, ok := m.msg.(catchUp); ok {
+					c.sendMissed(actor.Addr(behind))
 				}
 			}
 		}
@@ -164,5 +170,46 @@ func TestAnotherGatewayStandsInForASourceThatFails(t *testing.T) {
 			tree.run(5 * time.Second)
 			tree.wantWhole(t, "after the end of "+name, 40)
 		})
+	}
+}
+
+func TestAGatewayThatReturnsGetsWhatItMissedInSmallTurns(t *testing.T) {
+	tree := newTestTree()
+	parent, child := tree.carriers[journalNode(2)], tree.carriers[journalNode(4)]
+	env, epoch := parent.env.(*addressing), uint64(0)
+	seal := func() *meshpb.GridUpdate {
+		epoch++
+		update := &meshpb.GridUpdate{Since: epoch - 1, Epoch: epoch, Jobs: slices.Repeat([]*reprisev1.Job{{Id: epoch}}, catchUpJobs/4)}
+		parent.takeUpdate(actor.Addr{}, update)
+		return update
+	}
+	child.takeUpdate(env.Self(), seal())
+	for range 100 {
+		seal()
+	}
+	// Its requests were held up with it, and come together.
+	for range 3 {
+		parent.adoptChild(child.env.Self(), &meshpb.WatchGrid{Epoch: 1})
+	}
+	for behind := true; behind; {
+		sent, jobs := env.sent, 0
+		env.sent, behind = nil, false
+		for _, m := range sent {
+			if update, ok := m.msg.(*meshpb.GridUpdate); ok {
+				jobs += len(update.Jobs)
+				child.takeUpdate(env.Self(), update)
+			} else {
+				behind = true
+				parent.sendMissed(actor.Addr(m.msg.(catchUp)))
+			}
+		}
+		if jobs > 2*catchUpJobs {
+			t.Fatalf("%d jobs were sent in one turn", jobs)
+		}
+		seal()
+	}
+	tree.deliver()
+	if updates, whole, _ := child.uplink.Jobs.After(0); !whole || len(updates) != int(epoch) {
+		t.Errorf("it has %d of %d updates", len(updates), epoch)
 	}
 }

@@ -123,6 +123,8 @@ func (c *carrier) Receive(from actor.Addr, msg any) {
 		c.takeUpdate(from, m)
 	case *meshpb.WatchGrid:
 		c.adoptChild(from, m)
+	case catchUp:
+		c.sendMissed(actor.Addr(m))
 	case announce:
 		c.replies.unannounced = append(c.replies.unannounced, m...)
 	case *meshpb.Replies:

@@ -73,6 +73,8 @@ func readHeap(began time.Time) heapState {
 type pacer struct {
 	// node is 0 in a process that takes no turns.
 	node model.NodeID
+	// room, if set, replaces a smaller leastHeadroom.
+	room uint64
 	last heapState
 	// recent has the cycles that ended within steadyFor, and at least two. The process's start counts as an idle one.
 	recent []cycle
@@ -117,7 +119,7 @@ func (p *pacer) next(h heapState) (percent int, extend bool) {
 	live, took, steady := h.live, h.at-p.last.at, p.turnover(h)
 	p.last = h
 	most := live * mostPercent / 100
-	wanted := min(most, max(leastHeadroom, min(headroomPerLive*live, headroomPerScanned*h.scanned), min(steady, mostTurnover, h.limit/turnoverOf)))
+	wanted := min(most, max(leastHeadroom, p.room, min(headroomPerLive*live, headroomPerScanned*h.scanned), min(steady, mostTurnover, h.limit/turnoverOf)))
 	if p.goal <= live+2*wanted {
 		p.neededAt = h.at
 	}
@@ -140,6 +142,13 @@ func (p *pacer) next(h heapState) (percent int, extend bool) {
 // PaceCollector sets the heap's headroom after each collection, in the background until the context ends, unless GOGC is set.
 // A process calls it once, before it has allocated much.
 func PaceCollector(ctx context.Context) { pace(ctx, pacer{}) }
+
+// PaceBenchmarksCollector is that for the benchmark, which collects more seldom if the machine has memory to spare. It holds
+// every agent and client, and the proxies of node faults, so each of its collections delays all routes at all of their hops.
+func PaceBenchmarksCollector(ctx context.Context) {
+	const most, machineOf = 1 << 30, 64
+	pace(ctx, pacer{room: uint64(min(most, machineMemory()/machineOf))})
+}
 
 // PaceNodesCollector is that for a node, which takes turns with the others.
 func PaceNodesCollector(ctx context.Context, id model.NodeID) { pace(ctx, pacer{node: id}) }

@@ -116,7 +116,7 @@ func addBenchFlags(command *cobra.Command, options *bench.Options, asJSON *bool)
 }
 
 func prepareBench(command *cobra.Command, options *bench.Options) (err error) {
-	node.PaceCollector(command.Context())
+	node.PaceBenchmarksCollector(command.Context())
 	go node.ProfileOnSignal(command.Context(), ".", slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 	options.ReplayWorker, options.Progress = []string{replayWorkerCommand}, command.ErrOrStderr()
 	options.Binary, err = os.Executable()

@@ -1,6 +1,7 @@
 package nodefault
 
 import (
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -112,10 +113,27 @@ func (n *network) admit(from, to model.NodeID) time.Duration {
 	for !n.closed && n.broken(from, to) {
 		n.changed.Wait()
 	}
+	return n.delay(from, to)
+}
+
+func (n *network) delay(from, to model.NodeID) time.Duration {
 	if slices.Contains(n.slow, from) && !slices.Contains(n.slow, to) {
 		return n.oneWay + n.slowBy
 	}
 	return n.oneWay
+}
+
+// untouched reports whether what a node sends on a link may pass at once.
+func (n *network) untouched(from, to model.NodeID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.broken(from, to) && n.delay(from, to) == 0
+}
+
+func (n *network) distant() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.oneWay > 0
 }
 
 func (n *network) setDelays(roundTrip, slowBy time.Duration) {
@@ -131,17 +149,40 @@ func (n *network) connect(l link, dialer net.Conn) {
 		dialer.Close()
 		return
 	}
-	go n.pipe(l.from, l.to, dialer, listener)
-	n.pipe(l.to, l.from, listener, dialer)
+	var near, far end = plainEnd{dialer}, plainEnd{listener}
+	if !n.distant() {
+		var free func()
+		near, far, free = pumped(dialer, listener)
+		defer free()
+	}
+	var other sync.WaitGroup
+	other.Go(func() { n.pipe(l.from, l.to, near, far) })
+	n.pipe(l.to, l.from, far, near)
+	other.Wait()
+}
+
+// end is one side of a connection.
+type end interface {
+	io.WriteCloser
+	// next returns the next bytes, in buf. Before those, it may write any to the sink itself, if plain holds once it has read them.
+	next(buf []byte, sink end, plain func() bool) ([]byte, error)
+}
+
+type plainEnd struct{ net.Conn }
+
+func (e plainEnd) next(buf []byte, _ end, _ func() bool) ([]byte, error) {
+	size, err := e.Read(buf)
+	return buf[:size], err
 }
 
 // pipe copies one direction. Undelayed bytes are written at once, so that a healthy link costs little.
-func (n *network) pipe(from, to model.NodeID, source, sink net.Conn) {
+func (n *network) pipe(from, to model.NodeID, source, sink end) {
 	defer sink.Close()
 	var late *delayLine
 	buf := make([]byte, chunkBytes)
+	plain := func() bool { return late == nil && n.untouched(from, to) }
 	for {
-		size, err := source.Read(buf)
+		data, err := source.next(buf, sink, plain)
 		delay := n.admit(from, to)
 		if late != nil && (delay == 0 || err != nil) {
 			late.drain()
@@ -151,7 +192,7 @@ func (n *network) pipe(from, to model.NodeID, source, sink net.Conn) {
 			return
 		}
 		if delay == 0 {
-			if _, err := sink.Write(buf[:size]); err != nil {
+			if _, err := sink.Write(data); err != nil {
 				return
 			}
 			continue
@@ -159,7 +200,7 @@ func (n *network) pipe(from, to model.NodeID, source, sink net.Conn) {
 		if late == nil {
 			late = newDelayLine(sink)
 		}
-		late.chunks <- chunk{append([]byte(nil), buf[:size]...), time.Now().Add(delay)}
+		late.chunks <- chunk{slices.Clone(data), time.Now().Add(delay)}
 	}
 }
 
@@ -174,7 +215,7 @@ type delayLine struct {
 	writer sync.WaitGroup
 }
 
-func newDelayLine(sink net.Conn) *delayLine {
+func newDelayLine(sink end) *delayLine {
 	d := &delayLine{chunks: make(chan chunk, chunksInFlight)}
 	d.writer.Go(func() {
 		for c := range d.chunks {

@@ -98,14 +98,7 @@ func (c *Cluster) StartNode(id model.NodeID) error {
 	}
 	defer log.Close()
 	command := exec.Command(c.Binary, "node", id.String(), "--cluster", c.Path())
-	// Nodes that each took every core for their own would stall one another at each collection.
-	share := max(2, 3*runtime.GOMAXPROCS(0)/2/(len(c.Journals)+c.SharingWorkers(runtime.NumCPU())))
-	if id.Role() == model.Worker {
-		share += share / 2 // under heavy load, workers do two thirds of the work
-	} else if id.Role() == model.Journal {
-		// With two threads, a commit's steps wait behind callers' requests and the disk's syncs.
-		share = max(share, min(4, runtime.GOMAXPROCS(0)/2))
-	}
+	share := threadsOf(id.Role(), ownThreads, len(c.Journals)+c.SharingWorkers(runtime.NumCPU()))
 	if !c.Apart {
 		command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ()...)
 	}

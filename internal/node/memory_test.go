@@ -130,3 +130,12 @@ func TestGarbageLeavesRoomForALargeArray(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBenchmarksRoomStaysInProportionToItsHeap(t *testing.T) {
+	for live, goal := range map[uint64]uint64{10: 110, 200: 1224} {
+		p := pacer{room: 1024 * mib}
+		if p.next(heapState{live: live * mib, scanned: 5 * mib}); p.goal != goal*mib {
+			t.Errorf("with %d MiB live, the goal is %d", live, p.goal/mib)
+		}
+	}
+}

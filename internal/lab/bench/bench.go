@@ -168,6 +168,13 @@ func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"
 
 // offer runs the load, and leaves the evidence of it.
 func (r *run) offer(ctx context.Context) (err error) {
+	if r.cluster.owned {
+		// With a thread for each core, this process would take them all from the nodes in a burst, and spin on them when calm.
+		const leastThreads = 12
+		threads := runtime.GOMAXPROCS(0)
+		runtime.GOMAXPROCS(min(threads, max(leastThreads, 3*threads/8)))
+		defer runtime.GOMAXPROCS(threads)
+	}
 	api := r.cluster.api
 	plan := traffic.NewPlan(r.Workload, "bench-"+strings.ToLower(rand.Text()[:6]))
 	if r.Sites > 0 {

@@ -183,7 +183,7 @@ type OfferReply struct {
 	RefusedCell uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
 	// With STATUS_BACKLOG: for some cells, the number of the first message that was refused.
 	Backlogged map[uint64]uint64 `protobuf:"bytes,23,rep,name=backlogged,proto3" json:"backlogged,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// With STATUS_SAVED, from the control lane: running jobs' messages are late, so calls that begin or finish jobs should give way.
+	// With STATUS_SAVED, from the control lane: running jobs' messages are late during a burst of requests, so calls that begin or finish jobs should give way.
 	RoutesLate    bool `protobuf:"varint,720,opt,name=routes_late,json=routesLate,proto3" json:"routes_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -24,8 +24,8 @@ const (
 
 // Gauge tells whether one kind of the foreground's waits is late. The zero value is ready.
 type Gauge struct {
-	// Every replaces Period, if it is set.
-	Every time.Duration
+	// These replace Period and margin, if they are set.
+	Every, Margin time.Duration
 
 	sum, usual, since time.Duration
 	count             int64
@@ -43,7 +43,7 @@ func (g *Gauge) Late(now time.Duration) bool {
 	}
 	if g.late = false; g.count > 0 {
 		mean := g.sum / time.Duration(g.count)
-		g.late = mean > max(2*g.usual, g.usual+margin) && g.sum > passed/4
+		g.late = mean > max(2*g.usual, g.usual+cmp.Or(g.Margin, margin)) && g.sum > passed/4
 		// The usual wait falls quickly, so that a bad stretch does not excuse the next.
 		follows := usualAfter
 		if mean < g.usual {

@@ -107,5 +107,5 @@ func (u *Uplink) SaveControls(ctx context.Context, packed []byte) (Saved, error)
 	return u.Offer(ctx, map[model.LaneID][]byte{model.ControlLane: packed}).Wait(ctx)
 }
 
-// RoutesLate reports whether running jobs' messages were late when the control lane last saved an input of this node's.
+// RoutesLate reports whether running jobs' messages were late, beside a burst of requests, when the control lane last saved an input of this node's.
 func (u *Uplink) RoutesLate() bool { return u.routesLate.Load() }

@@ -415,13 +415,19 @@ func TestANewcomerWhoFindsThePassFullTakesItOnceItClears(t *testing.T) {
 	}
 }
 
-func TestAnAnswerSaysWhetherRoutesAreLate(t *testing.T) {
-	for _, late := range []bool{false, true} {
-		r := newRig(model.ControlLane, 0)
-		r.RoutesLate = late
-		r.submit(1, "ada", "first")
-		if reply := r.writer.Unanswered()[0].Message.(*meshpb.OfferReply); reply.RoutesLate != late {
-			t.Errorf("with %t, it is %v", late, reply)
+func TestAnAnswerSaysThatRoutesAreLateOnlyDuringABurst(t *testing.T) {
+	r := newRig(model.ControlLane, 0)
+	for _, c := range []struct {
+		late, said      bool
+		epochs, inEpoch int
+	}{{false, false, 10, 10}, {true, true, 10, 10}, {true, false, 400, 10}, {true, true, 10, 20}} {
+		r.RoutesLate = c.late
+		for range c.epochs {
+			r.seal(0)
+			r.flood("ada", c.inEpoch)
+		}
+		if answers := r.writer.Unanswered(); answers[len(answers)-1].Message.(*meshpb.OfferReply).RoutesLate != c.said {
+			t.Errorf("after %+v, it says otherwise", c)
 		}
 	}
 }

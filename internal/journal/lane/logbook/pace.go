@@ -36,6 +36,8 @@ const (
 	distantEntries = 112
 	// A producer has at most 128 offers unanswered, each for two commits' time, so it may make only so many in one.
 	offersPerCommit = 48
+	// Commits that take lateCommit longer than usual are worth holding up submissions for.
+	lateCommit = 5 * time.Millisecond
 )
 
 // pace is a leader's measure of its lane's load.
@@ -59,7 +61,8 @@ type pace struct {
 
 func newPace(lane model.LaneID) pace {
 	p := pace{least: shortestBeat, floors: [2]time.Duration{time.Hour, time.Hour}, heard: map[model.NodeID]struct{}{}}
-	if p.commits.Every = slack.LinePeriod; lane == model.ControlLane {
+	p.commits = slack.Gauge{Every: slack.LinePeriod, Margin: lateCommit}
+	if lane == model.ControlLane {
 		p.least = controlBeat
 	}
 	return p

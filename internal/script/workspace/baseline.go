@@ -24,6 +24,9 @@ import (
 // keptBytes of a folder's files are copied, smallest first.
 var keptBytes int64 = 256 << 20
 
+// hashedBytes bounds those in Hashed.
+const hashedBytes = 4 << 30
+
 // hashLength is that of a hash in a step's record.
 const hashLength = 20
 
@@ -35,6 +38,8 @@ type baseline struct {
 	Shared map[string]bool
 	// Kept has the files whose content is in the pack.
 	Kept map[string]copied
+	// Hashed has the hashes of the other files that lie in memory, where a write through a mapping leaves the times as they were.
+	Hashed map[string]string
 	// Doubted has the names whose first content was never on this machine, each with what the user's folder had.
 	Doubted listing
 	// Unvouched has the files that the job may have found or written. IsOnlyOverwritten says that its Python built on none of them.
@@ -91,7 +96,7 @@ func loadBaseline(store string) (*baseline, error) {
 }
 
 func newBaseline(root, store string) *baseline {
-	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Doubted: listing{}, Unvouched: listing{}, Publishing: map[string]bool{}, Published: map[string][]Look{}, store: store}
+	return &baseline{Root: root, Files: listing{}, Shared: map[string]bool{}, Kept: map[string]copied{}, Hashed: map[string]string{}, Doubted: listing{}, Unvouched: listing{}, Publishing: map[string]bool{}, Published: map[string][]Look{}, store: store}
 }
 
 // save returns once the listing, and so the baseline, will outlast a power cut.
@@ -128,7 +133,7 @@ func (b *baseline) add(files listing) error {
 	}
 	names, buffered := files.names(), bufio.NewWriterSize(pack, 1<<20)
 	slices.SortStableFunc(names, func(x, y string) int { return cmp.Compare(files[x].Size, files[y].Size) })
-	scratch := make([]byte, 256<<10)
+	scratch, hashed := make([]byte, 256<<10), int64(0)
 	for _, name := range names {
 		it := files[name]
 		if it.isFile() && end+it.Size <= keptBytes {
@@ -144,10 +149,26 @@ func (b *baseline) add(files listing) error {
 				return err
 			}
 			b.Kept[name], end = copied{end, check.short()}, end+it.Size
+		} else if it.isFile() && hashed+it.Size <= hashedBytes && isInMemory(filepath.Join(b.Root, name)) {
+			b.Hashed[name], hashed = b.hashNow(name, it), hashed+it.Size
 		}
 		b.Files[name] = it
 	}
 	return cmp.Or(buffered.Flush(), pack.Sync())
+}
+
+// hashNow is empty if the user's file cannot be read.
+func (b *baseline) hashNow(name string, it version) string {
+	sum, err := hashOf(filepath.Join(b.Root, name), 0, it.Size)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", sum)[:hashLength]
+}
+
+// hasChangedUnseen reports whether one of Hashed has other bytes, whatever its time.
+func (b *baseline) hasChangedUnseen(name string) bool {
+	return b.Hashed[name] != "" && b.hashNow(name, b.Files[name]) != b.Hashed[name]
 }
 
 // digest is the same for two copies of a folder.
@@ -191,6 +212,8 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 			}
 			made[it] = to
 			_ = os.Lchown(to, -1, int(it.Group)) // The user may not be in it.
+		case now[name].hasSameData(it.Look) && b.hasChangedUnseen(name):
+			lost = append(lost, name)
 		case now[name].hasSameData(it.Look) && (b.Unvouched[name].exists() || now[name].Mode != it.Mode):
 			err = copyFile(filepath.Join(b.Root, name), to, it.Look) // A change must not reach the user's.
 		case now[name].Look == it.Look:

@@ -412,3 +412,20 @@ func TestAStartThatIsCutOffHearsOfALaterOneWithAnotherCache(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeFileInMemoryIsComparedByItsBytes(t *testing.T) {
+	if !isInMemory("/dev/shm") {
+		t.Skip("this system has no folder in memory")
+	}
+	defer func(usual int64) { keptBytes = usual }(keptBytes)
+	keptBytes = 3
+	t.Setenv("TMPDIR", "/dev/shm")
+	t.Setenv("GOTMPDIR", "/dev/shm")
+	j := newJob(t, files{"large": "12345"})
+	first := versionOf(j.in("large")).Modified
+	j.crash(files{"large": "62345"})
+	setTime(j.in("large"), first)
+	if _, err := j.open(); err == nil || !strings.Contains(err.Error(), "large has changed") {
+		t.Fatalf("the resume says %v", err)
+	}
+}

@@ -48,6 +48,8 @@ func (w *Workspace) stateOf(b *baseline, name string) uint32 {
 		return 0
 	case it.Size == 0:
 		return short(filepath.Base(name))
+	case kept.Hash == "" && b.Hashed[name] != "":
+		return short(b.Hashed[name])
 	case kept.Hash == "":
 		return stateOfLarge(it)
 	default:
@@ -113,6 +115,10 @@ func (w *Workspace) compare(first states, b *baseline, name string) (wasThere, i
 		for _, state := range first[short(each)] {
 			wasThere, isSame = true, isSame || !it.isFile() || state == w.stateOf(b, name) || state == stateOfLarge(it)
 		}
+	}
+	if wasThere && !isSame && b.Kept[name].Hash == "" && b.Hashed[name] == "" && it.Size <= hashedBytes { // It may have lain in memory then.
+		state := short(b.hashNow(name, it))
+		isSame = slices.ContainsFunc(w.namesOf(path), func(each string) bool { return slices.Contains(first[short(each)], state) })
 	}
 	return wasThere, isSame
 }
@@ -231,6 +237,7 @@ func (s states) among(files map[string]uint32) (names []string) {
 // doubt gives a name a version that no file has, so that a copy gets a stand-in.
 func (r *root) doubt(name string, size int64) {
 	delete(r.Kept, name)
+	delete(r.Hashed, name)
 	r.Files[name], r.Doubted[name] = version{Look: Look{Mode: 0o600, Size: size, Modified: 1}}, r.now[name]
 }
 

@@ -37,3 +37,8 @@ func bornAt(path string) int64 {
 	}
 	return it.Btime.Sec*1e9 + int64(it.Btime.Nsec)
 }
+
+func isInMemory(path string) bool {
+	var system unix.Statfs_t
+	return unix.Statfs(path, &system) == nil && system.Type == unix.TMPFS_MAGIC
+}

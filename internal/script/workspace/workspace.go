@@ -146,7 +146,7 @@ func (w *Workspace) hasChanged(r *root) bool {
 		return true
 	}
 	for name := range notedNames(w.store.signOf(r.Root), changesMark) {
-		if r.Kept[name].Hash != "" && !r.hasFirstBytes(r.Root, name, r.now[name]) {
+		if r.Kept[name].Hash != "" && !r.hasFirstBytes(r.Root, name, r.now[name]) || r.hasChangedUnseen(name) {
 			return true
 		}
 	}

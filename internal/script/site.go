@@ -372,6 +372,8 @@ func (h *host) answerOfFiles(asked *request) (answer any, err error) {
 	case len(q.Paths) == 1 && asked.Name == "rmdir":
 		number, _ := errors.AsType[syscall.Errno](syscall.Rmdir(w.Outside(string(q.Paths[0]))))
 		return int(number), nil
+	case len(q.Paths) == 1 && asked.Name == "rmtree":
+		return nil, w.KeepShared(string(q.Paths[0]))
 	case len(q.Paths) == 1 && asked.Name == "unshare":
 		return nil, w.Unshare(string(q.Paths[0]), q.Use)
 	case len(q.Paths) == 1 && asked.Name == "lend":

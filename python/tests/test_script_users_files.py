@@ -135,3 +135,11 @@ def test_a_new_folder_may_have_what_the_user_wrote_during_a_step(scripts, elsewh
     job = finished(command).job
     shutil.copy(scripts.folder / "main.py", elsewhere)
     assert scripts.resume(job, elsewhere).state == "succeeded"
+
+
+def test_a_resume_that_removes_a_repository_again_keeps_what_is_there_by_then(scripts):
+    for name in "cur", "prev":
+        (scripts.folder / name / ".git").mkdir(parents=True)
+        (scripts.folder / name / ".git/HEAD").write_text(name)
+    scripts.to_the_end("import shutil; shutil.rmtree('prev'), os.rename('cur', 'prev'), client.devices(), crash()")
+    assert [each.read_text() for each in scripts.folder.rglob("HEAD")] == ["cur"]

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,28 @@ func (w *Workspace) followMounts(r *root, users *userFolder) (err error) {
 		err = users.move(was, name) // If that is taken, an earlier start has moved it.
 	}
 	return err
+}
+
+// KeepShared comes before a script in a copy removes a folder. A repository or an environment in that is the user's own, and may
+// by now be another than the one that the first start removed, so its files get second names among the replaced versions.
+func (w *Workspace) KeepShared(path string) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r, name := w.locate(path)
+	if r == nil || !r.isPrivate {
+		return nil
+	}
+	users, _ := w.users(r)
+	defer w.tellOfSetAside(users)
+	for _, each := range slices.Sorted(maps.Keys(r.Shared)) {
+		shared := filepath.Join(r.Root, each)
+		if name != "" && !isWithin(each, name) || !r.isMount(each) || w.rootOf(shared) != r || shared == resolved(w.store.cache) {
+			continue
+		} else if err := users.linkAside(each); err != nil {
+			return fmt.Errorf("the script removes %s, of which no version can be kept: %w; %s", shared, err, otherWays)
+		}
+	}
+	return nil
 }
 
 func (r *root) isMount(name string) bool {

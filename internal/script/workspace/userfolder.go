@@ -99,6 +99,34 @@ func (u *userFolder) copyOpenAside(name string, from *os.File, it Look) (aside s
 	return aside, err
 }
 
+// linkAside keeps a version of a folder whose files are about to be removed.
+func (u *userFolder) linkAside(name string) error {
+	from, err := u.path(name)
+	if err != nil || !versionOf(from).Mode.IsDir() {
+		return err
+	}
+	found, err := walk(from, 0, func(string, version) bool { return false })
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	aside, err := u.vacancy(name)
+	err = cmp.Or(err, os.Mkdir(aside, 0o700))
+	for _, each := range found.names() {
+		switch it, to := found[each], filepath.Join(aside, each); {
+		case err != nil:
+			return err
+		case it.Mode.IsDir():
+			err = os.Mkdir(to, 0o700)
+		case it.Link != "":
+			err = os.Symlink(it.Link, to)
+		case it.isFile():
+			err = linkOrCopy(filepath.Join(from, each), to, it.Look)
+		}
+	}
+	u.setAside = append(u.setAside, name)
+	return err
+}
+
 // move gives a free name to what has another.
 func (u *userFolder) move(name, free string) error {
 	from, err := u.path(name)

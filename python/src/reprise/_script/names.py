@@ -130,6 +130,8 @@ def _note(event: str, args: tuple[Any, ...]) -> None:
         if changed:
             (appended if event == "open" and args[2] & os.O_APPEND else rewritten).add(path)
         if root := root_of(path):
+            if event == "shutil.rmtree" and root.original and SETTING["mounted"]:
+                host.tell("file", name="rmtree", body={"paths": encoded(path)})
             root.note(CHANGES if changed else MENTIONS, path)
             if event in _REMOVALS and n == 0:
                 root.note(MOVES, path)

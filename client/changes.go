@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -32,12 +33,19 @@ func withVersion[Req any](ctx context.Context, c *Client, req *Req) (*Req, error
 		question.Change = &reprisev1.GetVersionRequest_Retention{Retention: asked}
 	case *reprisev1.SetMaintenanceRequest:
 		question.Change = &reprisev1.GetVersionRequest_Maintenance{Maintenance: asked}
+	case *reprisev1.RevokeTokenRequest:
+		if asked.User == "" {
+			return req, nil
+		}
+		question.Change = &reprisev1.GetVersionRequest_Revoke{Revoke: asked}
 	case *reprisev1.ControlDeviceRequest:
 		question.Change = &reprisev1.GetVersionRequest_Device{Device: asked}
 	}
 	all := c.endpoints.Load()
 	now, err := callAny(ctx, c, all.apis, all.standings, 0, API.GetVersion, question)
-	if err != nil {
+	if question.GetRevoke() != nil && connect.CodeOf(err) == connect.CodeInvalidArgument { // The node's release has no such version.
+		return req, nil
+	} else if err != nil {
 		return nil, err
 	}
 	named := proto.Clone(asked).ProtoReflect()

@@ -1021,9 +1021,11 @@ func (x *FinishResponse) GetJob() *Job {
 }
 
 type ShareRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	With          []string               `protobuf:"bytes,2,rep,name=with,proto3" json:"with,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	With  []string               `protobuf:"bytes,2,rep,name=with,proto3" json:"with,omitempty"`
+	// If set, only this revision of the job is changed, so that a slow attempt cannot undo a later change.
+	Revision      *uint64 `protobuf:"varint,3,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1072,13 @@ func (x *ShareRequest) GetWith() []string {
 		return x.With
 	}
 	return nil
+}
+
+func (x *ShareRequest) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 type ShareResponse struct {
@@ -4435,7 +4444,9 @@ type RevokeTokenRequest struct {
 	// In place of id: end all of this user's tokens and schedules, and drop the projects of their logins.
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// With user: give the name, and so its jobs, to whoever next logs in with it.
-	FreeName      bool `protobuf:"varint,3,opt,name=free_name,json=freeName,proto3" json:"free_name,omitempty"`
+	FreeName bool `protobuf:"varint,3,opt,name=free_name,json=freeName,proto3" json:"free_name,omitempty"`
+	// With user: what GetVersion returns for this request, so that a slow attempt ends nothing that the user has got since.
+	Replaces      string `protobuf:"bytes,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4489,6 +4500,13 @@ func (x *RevokeTokenRequest) GetFreeName() bool {
 		return x.FreeName
 	}
 	return false
+}
+
+func (x *RevokeTokenRequest) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
 }
 
 type RevokeTokenResponse struct {
@@ -4977,6 +4995,7 @@ type GetVersionRequest struct {
 	//	*GetVersionRequest_Maintenance
 	//	*GetVersionRequest_Device
 	//	*GetVersionRequest_Share
+	//	*GetVersionRequest_Revoke
 	//	*GetVersionRequest_Retention
 	Change        isGetVersionRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -5056,6 +5075,15 @@ func (x *GetVersionRequest) GetShare() *SetShareRequest {
 	return nil
 }
 
+func (x *GetVersionRequest) GetRevoke() *RevokeTokenRequest {
+	if x != nil {
+		if x, ok := x.Change.(*GetVersionRequest_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 func (x *GetVersionRequest) GetRetention() *SetRetentionRequest {
 	if x != nil {
 		if x, ok := x.Change.(*GetVersionRequest_Retention); ok {
@@ -5085,6 +5113,10 @@ type GetVersionRequest_Share struct {
 	Share *SetShareRequest `protobuf:"bytes,4,opt,name=share,proto3,oneof"`
 }
 
+type GetVersionRequest_Revoke struct {
+	Revoke *RevokeTokenRequest `protobuf:"bytes,5,opt,name=revoke,proto3,oneof"`
+}
+
 type GetVersionRequest_Retention struct {
 	Retention *SetRetentionRequest `protobuf:"bytes,150,opt,name=retention,proto3,oneof"`
 }
@@ -5096,6 +5128,8 @@ func (*GetVersionRequest_Maintenance) isGetVersionRequest_Change() {}
 func (*GetVersionRequest_Device) isGetVersionRequest_Change() {}
 
 func (*GetVersionRequest_Share) isGetVersionRequest_Change() {}
+
+func (*GetVersionRequest_Revoke) isGetVersionRequest_Change() {}
 
 func (*GetVersionRequest_Retention) isGetVersionRequest_Change() {}
 
@@ -5267,10 +5301,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\rFinishRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"3\n" +
 	"\x0eFinishResponse\x12!\n" +
-	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"4\n" +
+	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"b\n" +
 	"\fShareRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04with\x18\x02 \x03(\tR\x04with\"2\n" +
+	"\x04with\x18\x02 \x03(\tR\x04with\x12\x1f\n" +
+	"\brevision\x18\x03 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"2\n" +
 	"\rShareResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.reprise.v1.JobR\x03job\"\xfe\x01\n" +
 	"\rClientMessage\x12\x10\n" +
@@ -5555,11 +5591,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\x13\n" +
 	"\x11ListTokensRequest\"C\n" +
 	"\x12ListTokensResponse\x12-\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x15.reprise.v1.TokenInfoR\x06tokens\"U\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x15.reprise.v1.TokenInfoR\x06tokens\"q\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1b\n" +
-	"\tfree_name\x18\x03 \x01(\bR\bfreeName\"\x15\n" +
+	"\tfree_name\x18\x03 \x01(\bR\bfreeName\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\tR\breplaces\"\x15\n" +
 	"\x13RevokeTokenResponse\"\xa7\x01\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
@@ -5590,12 +5627,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"overlapped\x18\x01 \x03(\v2\x17.reprise.v1.ReservationR\n" +
 	"overlapped\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xcc\x02\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x86\x03\n" +
 	"\x11GetVersionRequest\x123\n" +
 	"\x05quota\x18\x01 \x01(\v2\x1b.reprise.v1.SetQuotaRequestH\x00R\x05quota\x12E\n" +
 	"\vmaintenance\x18\x02 \x01(\v2!.reprise.v1.SetMaintenanceRequestH\x00R\vmaintenance\x12:\n" +
 	"\x06device\x18\x03 \x01(\v2 .reprise.v1.ControlDeviceRequestH\x00R\x06device\x123\n" +
-	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05share\x12@\n" +
+	"\x05share\x18\x04 \x01(\v2\x1b.reprise.v1.SetShareRequestH\x00R\x05share\x128\n" +
+	"\x06revoke\x18\x05 \x01(\v2\x1e.reprise.v1.RevokeTokenRequestH\x00R\x06revoke\x12@\n" +
 	"\tretention\x18\x96\x01 \x01(\v2\x1f.reprise.v1.SetRetentionRequestH\x00R\tretentionB\b\n" +
 	"\x06change\".\n" +
 	"\x12GetVersionResponse\x12\x18\n" +
@@ -5889,121 +5927,122 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	75,  // 60: reprise.v1.GetVersionRequest.maintenance:type_name -> reprise.v1.SetMaintenanceRequest
 	35,  // 61: reprise.v1.GetVersionRequest.device:type_name -> reprise.v1.ControlDeviceRequest
 	98,  // 62: reprise.v1.GetVersionRequest.share:type_name -> reprise.v1.SetShareRequest
-	99,  // 63: reprise.v1.GetVersionRequest.retention:type_name -> reprise.v1.SetRetentionRequest
-	56,  // 64: reprise.v1.NodeUsage.StagesEntry.value:type_name -> reprise.v1.StageTimes
-	1,   // 65: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	3,   // 66: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
-	5,   // 67: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
-	7,   // 68: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
-	9,   // 69: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
-	11,  // 70: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
-	13,  // 71: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	17,  // 72: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
-	15,  // 73: reprise.v1.RepriseService.ConfirmJob:input_type -> reprise.v1.ConfirmJobRequest
-	100, // 74: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
-	19,  // 75: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
-	22,  // 76: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
-	26,  // 77: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
-	28,  // 78: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
-	30,  // 79: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
-	101, // 80: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
-	102, // 81: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
-	33,  // 82: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
-	103, // 83: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
-	35,  // 84: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
-	37,  // 85: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
-	39,  // 86: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
-	41,  // 87: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
-	44,  // 88: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
-	46,  // 89: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
-	104, // 90: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
-	105, // 91: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
-	106, // 92: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
-	107, // 93: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
-	108, // 94: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
-	109, // 95: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
-	110, // 96: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
-	111, // 97: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
-	112, // 98: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
-	113, // 99: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
-	48,  // 100: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
-	114, // 101: reprise.v1.RepriseService.GetHorizon:input_type -> reprise.v1.GetHorizonRequest
-	115, // 102: reprise.v1.RepriseService.MoveHorizon:input_type -> reprise.v1.MoveHorizonRequest
-	99,  // 103: reprise.v1.RepriseService.SetRetention:input_type -> reprise.v1.SetRetentionRequest
-	50,  // 104: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
-	116, // 105: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
-	117, // 106: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
-	53,  // 107: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
-	60,  // 108: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
-	63,  // 109: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
-	65,  // 110: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
-	67,  // 111: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
-	70,  // 112: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
-	73,  // 113: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
-	98,  // 114: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
-	118, // 115: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
-	119, // 116: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
-	75,  // 117: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
-	77,  // 118: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
-	2,   // 119: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	4,   // 120: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
-	6,   // 121: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
-	8,   // 122: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
-	10,  // 123: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
-	12,  // 124: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
-	14,  // 125: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
-	18,  // 126: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
-	16,  // 127: reprise.v1.RepriseService.ConfirmJob:output_type -> reprise.v1.ConfirmJobResponse
-	120, // 128: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
-	20,  // 129: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
-	24,  // 130: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
-	29,  // 131: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
-	29,  // 132: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
-	32,  // 133: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
-	121, // 134: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
-	122, // 135: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
-	34,  // 136: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
-	123, // 137: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
-	36,  // 138: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
-	38,  // 139: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
-	40,  // 140: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
-	43,  // 141: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
-	45,  // 142: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
-	47,  // 143: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
-	124, // 144: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
-	125, // 145: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
-	126, // 146: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
-	127, // 147: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
-	128, // 148: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
-	129, // 149: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
-	130, // 150: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
-	131, // 151: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
-	132, // 152: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
-	133, // 153: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
-	49,  // 154: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
-	134, // 155: reprise.v1.RepriseService.GetHorizon:output_type -> reprise.v1.GetHorizonResponse
-	135, // 156: reprise.v1.RepriseService.MoveHorizon:output_type -> reprise.v1.MoveHorizonResponse
-	136, // 157: reprise.v1.RepriseService.SetRetention:output_type -> reprise.v1.SetRetentionResponse
-	51,  // 158: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
-	137, // 159: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
-	138, // 160: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
-	54,  // 161: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
-	61,  // 162: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
-	64,  // 163: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
-	66,  // 164: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
-	68,  // 165: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
-	71,  // 166: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
-	74,  // 167: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
-	139, // 168: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
-	140, // 169: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
-	141, // 170: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
-	76,  // 171: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
-	78,  // 172: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
-	119, // [119:173] is the sub-list for method output_type
-	65,  // [65:119] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	67,  // 63: reprise.v1.GetVersionRequest.revoke:type_name -> reprise.v1.RevokeTokenRequest
+	99,  // 64: reprise.v1.GetVersionRequest.retention:type_name -> reprise.v1.SetRetentionRequest
+	56,  // 65: reprise.v1.NodeUsage.StagesEntry.value:type_name -> reprise.v1.StageTimes
+	1,   // 66: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	3,   // 67: reprise.v1.RepriseService.RetryArray:input_type -> reprise.v1.RetryArrayRequest
+	5,   // 68: reprise.v1.RepriseService.ReleaseJob:input_type -> reprise.v1.ReleaseJobRequest
+	7,   // 69: reprise.v1.RepriseService.GetJob:input_type -> reprise.v1.GetJobRequest
+	9,   // 70: reprise.v1.RepriseService.ListJobs:input_type -> reprise.v1.ListJobsRequest
+	11,  // 71: reprise.v1.RepriseService.WatchJobs:input_type -> reprise.v1.WatchJobsRequest
+	13,  // 72: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	17,  // 73: reprise.v1.RepriseService.Finish:input_type -> reprise.v1.FinishRequest
+	15,  // 74: reprise.v1.RepriseService.ConfirmJob:input_type -> reprise.v1.ConfirmJobRequest
+	100, // 75: reprise.v1.RepriseService.AmendJob:input_type -> reprise.v1.AmendJobRequest
+	19,  // 76: reprise.v1.RepriseService.Share:input_type -> reprise.v1.ShareRequest
+	22,  // 77: reprise.v1.RepriseService.Send:input_type -> reprise.v1.SendRequest
+	26,  // 78: reprise.v1.RepriseService.Replies:input_type -> reprise.v1.RepliesRequest
+	28,  // 79: reprise.v1.RepriseService.ReadReplies:input_type -> reprise.v1.ReadRepliesRequest
+	30,  // 80: reprise.v1.RepriseService.Logs:input_type -> reprise.v1.LogsRequest
+	101, // 81: reprise.v1.RepriseService.ReadMetric:input_type -> reprise.v1.ReadMetricRequest
+	102, // 82: reprise.v1.RepriseService.GetSource:input_type -> reprise.v1.GetSourceRequest
+	33,  // 83: reprise.v1.RepriseService.ListDevices:input_type -> reprise.v1.ListDevicesRequest
+	103, // 84: reprise.v1.RepriseService.DescribeDevice:input_type -> reprise.v1.DescribeDeviceRequest
+	35,  // 85: reprise.v1.RepriseService.ControlDevice:input_type -> reprise.v1.ControlDeviceRequest
+	37,  // 86: reprise.v1.RepriseService.ListReservations:input_type -> reprise.v1.ListReservationsRequest
+	39,  // 87: reprise.v1.RepriseService.ListFaults:input_type -> reprise.v1.ListFaultsRequest
+	41,  // 88: reprise.v1.RepriseService.ReplayJob:input_type -> reprise.v1.ReplayJobRequest
+	44,  // 89: reprise.v1.RepriseService.ExportJob:input_type -> reprise.v1.ExportJobRequest
+	46,  // 90: reprise.v1.RepriseService.ExportTelemetry:input_type -> reprise.v1.ExportTelemetryRequest
+	104, // 91: reprise.v1.RepriseService.Inspect:input_type -> reprise.v1.InspectRequest
+	105, // 92: reprise.v1.RepriseService.Why:input_type -> reprise.v1.WhyRequest
+	106, // 93: reprise.v1.RepriseService.Diff:input_type -> reprise.v1.DiffRequest
+	107, // 94: reprise.v1.RepriseService.GetScript:input_type -> reprise.v1.GetScriptRequest
+	108, // 95: reprise.v1.RepriseService.KeepFiles:input_type -> reprise.v1.KeepFilesRequest
+	109, // 96: reprise.v1.RepriseService.StartHelper:input_type -> reprise.v1.StartHelperRequest
+	110, // 97: reprise.v1.RepriseService.WhatIf:input_type -> reprise.v1.WhatIfRequest
+	111, // 98: reprise.v1.RepriseService.ListCommands:input_type -> reprise.v1.ListCommandsRequest
+	112, // 99: reprise.v1.RepriseService.Rerun:input_type -> reprise.v1.RerunRequest
+	113, // 100: reprise.v1.RepriseService.Continue:input_type -> reprise.v1.ContinueRequest
+	48,  // 101: reprise.v1.RepriseService.Checkpoint:input_type -> reprise.v1.CheckpointRequest
+	114, // 102: reprise.v1.RepriseService.GetHorizon:input_type -> reprise.v1.GetHorizonRequest
+	115, // 103: reprise.v1.RepriseService.MoveHorizon:input_type -> reprise.v1.MoveHorizonRequest
+	99,  // 104: reprise.v1.RepriseService.SetRetention:input_type -> reprise.v1.SetRetentionRequest
+	50,  // 105: reprise.v1.RepriseService.GetCluster:input_type -> reprise.v1.GetClusterRequest
+	116, // 106: reprise.v1.RepriseService.ChangeTopology:input_type -> reprise.v1.ChangeTopologyRequest
+	117, // 107: reprise.v1.RepriseService.DeclareLost:input_type -> reprise.v1.DeclareLostRequest
+	53,  // 108: reprise.v1.RepriseService.ListNodeUsage:input_type -> reprise.v1.ListNodeUsageRequest
+	60,  // 109: reprise.v1.RepriseService.WhoAmI:input_type -> reprise.v1.WhoAmIRequest
+	63,  // 110: reprise.v1.RepriseService.CreateToken:input_type -> reprise.v1.CreateTokenRequest
+	65,  // 111: reprise.v1.RepriseService.ListTokens:input_type -> reprise.v1.ListTokensRequest
+	67,  // 112: reprise.v1.RepriseService.RevokeToken:input_type -> reprise.v1.RevokeTokenRequest
+	70,  // 113: reprise.v1.RepriseService.SetQuota:input_type -> reprise.v1.SetQuotaRequest
+	73,  // 114: reprise.v1.RepriseService.ListUsage:input_type -> reprise.v1.ListUsageRequest
+	98,  // 115: reprise.v1.RepriseService.SetShare:input_type -> reprise.v1.SetShareRequest
+	118, // 116: reprise.v1.RepriseService.ListShares:input_type -> reprise.v1.ListSharesRequest
+	119, // 117: reprise.v1.RepriseService.TryShares:input_type -> reprise.v1.TrySharesRequest
+	75,  // 118: reprise.v1.RepriseService.SetMaintenance:input_type -> reprise.v1.SetMaintenanceRequest
+	77,  // 119: reprise.v1.RepriseService.GetVersion:input_type -> reprise.v1.GetVersionRequest
+	2,   // 120: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	4,   // 121: reprise.v1.RepriseService.RetryArray:output_type -> reprise.v1.RetryArrayResponse
+	6,   // 122: reprise.v1.RepriseService.ReleaseJob:output_type -> reprise.v1.ReleaseJobResponse
+	8,   // 123: reprise.v1.RepriseService.GetJob:output_type -> reprise.v1.GetJobResponse
+	10,  // 124: reprise.v1.RepriseService.ListJobs:output_type -> reprise.v1.ListJobsResponse
+	12,  // 125: reprise.v1.RepriseService.WatchJobs:output_type -> reprise.v1.WatchJobsResponse
+	14,  // 126: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.CancelResponse
+	18,  // 127: reprise.v1.RepriseService.Finish:output_type -> reprise.v1.FinishResponse
+	16,  // 128: reprise.v1.RepriseService.ConfirmJob:output_type -> reprise.v1.ConfirmJobResponse
+	120, // 129: reprise.v1.RepriseService.AmendJob:output_type -> reprise.v1.AmendJobResponse
+	20,  // 130: reprise.v1.RepriseService.Share:output_type -> reprise.v1.ShareResponse
+	24,  // 131: reprise.v1.RepriseService.Send:output_type -> reprise.v1.SendResponse
+	29,  // 132: reprise.v1.RepriseService.Replies:output_type -> reprise.v1.RepliesResponse
+	29,  // 133: reprise.v1.RepriseService.ReadReplies:output_type -> reprise.v1.RepliesResponse
+	32,  // 134: reprise.v1.RepriseService.Logs:output_type -> reprise.v1.LogsResponse
+	121, // 135: reprise.v1.RepriseService.ReadMetric:output_type -> reprise.v1.ReadMetricResponse
+	122, // 136: reprise.v1.RepriseService.GetSource:output_type -> reprise.v1.GetSourceResponse
+	34,  // 137: reprise.v1.RepriseService.ListDevices:output_type -> reprise.v1.ListDevicesResponse
+	123, // 138: reprise.v1.RepriseService.DescribeDevice:output_type -> reprise.v1.DescribeDeviceResponse
+	36,  // 139: reprise.v1.RepriseService.ControlDevice:output_type -> reprise.v1.ControlDeviceResponse
+	38,  // 140: reprise.v1.RepriseService.ListReservations:output_type -> reprise.v1.ListReservationsResponse
+	40,  // 141: reprise.v1.RepriseService.ListFaults:output_type -> reprise.v1.ListFaultsResponse
+	43,  // 142: reprise.v1.RepriseService.ReplayJob:output_type -> reprise.v1.ReplayJobResponse
+	45,  // 143: reprise.v1.RepriseService.ExportJob:output_type -> reprise.v1.ExportJobResponse
+	47,  // 144: reprise.v1.RepriseService.ExportTelemetry:output_type -> reprise.v1.ExportTelemetryResponse
+	124, // 145: reprise.v1.RepriseService.Inspect:output_type -> reprise.v1.InspectResponse
+	125, // 146: reprise.v1.RepriseService.Why:output_type -> reprise.v1.WhyResponse
+	126, // 147: reprise.v1.RepriseService.Diff:output_type -> reprise.v1.DiffResponse
+	127, // 148: reprise.v1.RepriseService.GetScript:output_type -> reprise.v1.GetScriptResponse
+	128, // 149: reprise.v1.RepriseService.KeepFiles:output_type -> reprise.v1.KeepFilesResponse
+	129, // 150: reprise.v1.RepriseService.StartHelper:output_type -> reprise.v1.StartHelperResponse
+	130, // 151: reprise.v1.RepriseService.WhatIf:output_type -> reprise.v1.WhatIfResponse
+	131, // 152: reprise.v1.RepriseService.ListCommands:output_type -> reprise.v1.ListCommandsResponse
+	132, // 153: reprise.v1.RepriseService.Rerun:output_type -> reprise.v1.RerunResponse
+	133, // 154: reprise.v1.RepriseService.Continue:output_type -> reprise.v1.ContinueResponse
+	49,  // 155: reprise.v1.RepriseService.Checkpoint:output_type -> reprise.v1.CheckpointResponse
+	134, // 156: reprise.v1.RepriseService.GetHorizon:output_type -> reprise.v1.GetHorizonResponse
+	135, // 157: reprise.v1.RepriseService.MoveHorizon:output_type -> reprise.v1.MoveHorizonResponse
+	136, // 158: reprise.v1.RepriseService.SetRetention:output_type -> reprise.v1.SetRetentionResponse
+	51,  // 159: reprise.v1.RepriseService.GetCluster:output_type -> reprise.v1.GetClusterResponse
+	137, // 160: reprise.v1.RepriseService.ChangeTopology:output_type -> reprise.v1.ChangeTopologyResponse
+	138, // 161: reprise.v1.RepriseService.DeclareLost:output_type -> reprise.v1.DeclareLostResponse
+	54,  // 162: reprise.v1.RepriseService.ListNodeUsage:output_type -> reprise.v1.ListNodeUsageResponse
+	61,  // 163: reprise.v1.RepriseService.WhoAmI:output_type -> reprise.v1.WhoAmIResponse
+	64,  // 164: reprise.v1.RepriseService.CreateToken:output_type -> reprise.v1.CreateTokenResponse
+	66,  // 165: reprise.v1.RepriseService.ListTokens:output_type -> reprise.v1.ListTokensResponse
+	68,  // 166: reprise.v1.RepriseService.RevokeToken:output_type -> reprise.v1.RevokeTokenResponse
+	71,  // 167: reprise.v1.RepriseService.SetQuota:output_type -> reprise.v1.SetQuotaResponse
+	74,  // 168: reprise.v1.RepriseService.ListUsage:output_type -> reprise.v1.ListUsageResponse
+	139, // 169: reprise.v1.RepriseService.SetShare:output_type -> reprise.v1.SetShareResponse
+	140, // 170: reprise.v1.RepriseService.ListShares:output_type -> reprise.v1.ListSharesResponse
+	141, // 171: reprise.v1.RepriseService.TryShares:output_type -> reprise.v1.TrySharesResponse
+	76,  // 172: reprise.v1.RepriseService.SetMaintenance:output_type -> reprise.v1.SetMaintenanceResponse
+	78,  // 173: reprise.v1.RepriseService.GetVersion:output_type -> reprise.v1.GetVersionResponse
+	120, // [120:174] is the sub-list for method output_type
+	66,  // [66:120] is the sub-list for method input_type
+	66,  // [66:66] is the sub-list for extension type_name
+	66,  // [66:66] is the sub-list for extension extendee
+	0,   // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -6022,11 +6061,13 @@ func file_reprise_v1_api_proto_init() {
 	file_reprise_v1_script_proto_init()
 	file_reprise_v1_shares_proto_init()
 	file_reprise_v1_types_proto_init()
+	file_reprise_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[76].OneofWrappers = []any{
 		(*GetVersionRequest_Quota)(nil),
 		(*GetVersionRequest_Maintenance)(nil),
 		(*GetVersionRequest_Device)(nil),
 		(*GetVersionRequest_Share)(nil),
+		(*GetVersionRequest_Revoke)(nil),
 		(*GetVersionRequest_Retention)(nil),
 	}
 	type x struct{}

@@ -826,7 +826,10 @@ type ChangeTopologyRequest struct {
 	//	*ChangeTopologyRequest_Finalize
 	Change isChangeTopologyRequest_Change `protobuf_oneof:"change"`
 	// Lets a drain or a removal give up the jobs' files that only a journal node which is down may have.
-	AcceptLoss    bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	AcceptLoss bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// If set, a step is taken only from this version of the topology, so that a slow attempt cannot undo a later change.
+	// Begin with 0, and then give the topology_version of each response.
+	FromVersion   *uint64 `protobuf:"varint,121,opt,name=from_version,json=fromVersion,proto3,oneof" json:"from_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1020,13 @@ func (x *ChangeTopologyRequest) GetAcceptLoss() bool {
 		return x.AcceptLoss
 	}
 	return false
+}
+
+func (x *ChangeTopologyRequest) GetFromVersion() uint64 {
+	if x != nil && x.FromVersion != nil {
+		return *x.FromVersion
+	}
+	return 0
 }
 
 type isChangeTopologyRequest_Change interface {
@@ -1988,7 +1998,9 @@ type ChangeTopologyResponse struct {
 	TopologyVersion uint64                 `protobuf:"varint,1,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// Empty once the change is complete. Until then, it says what is awaited: repeat the request,
 	// since a lane's replicas change one at a time and each request takes one step.
-	Pending       string `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending string `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	// No step was taken, only because from_version is not the latest.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2035,6 +2047,13 @@ func (x *ChangeTopologyResponse) GetPending() string {
 		return x.Pending
 	}
 	return ""
+}
+
+func (x *ChangeTopologyResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 type DeclareLostRequest struct {
@@ -2226,7 +2245,7 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\vawaits_lost\x18\xac\x02 \x01(\bR\n" +
 	"awaitsLost\x124\n" +
 	"\x13archive_lag_seconds\x18\xad\x02 \x01(\x04H\x00R\x11archiveLagSeconds\x88\x01\x01B\x16\n" +
-	"\x14_archive_lag_seconds\"\xcc\x06\n" +
+	"\x14_archive_lag_seconds\"\x85\a\n" +
 	"\x15ChangeTopologyRequest\x12\x16\n" +
 	"\x05lanes\x18\x01 \x01(\rH\x00R\x05lanes\x125\n" +
 	"\breplicas\x18\x02 \x01(\v2\x17.reprise.v1.SetReplicasH\x00R\breplicas\x129\n" +
@@ -2249,8 +2268,10 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"renew_keys\x18F \x01(\v2\x15.reprise.v1.RenewKeysH\x00R\trenewKeys\x129\n" +
 	"\bfinalize\x18s \x01(\v2\x1b.reprise.v1.FinalizeUpgradeH\x00R\bfinalize\x12\x1f\n" +
 	"\vaccept_loss\x18x \x01(\bR\n" +
-	"acceptLossB\b\n" +
-	"\x06changeJ\x04\b\b\x10\t\"2\n" +
+	"acceptLoss\x12&\n" +
+	"\ffrom_version\x18y \x01(\x04H\x01R\vfromVersion\x88\x01\x01B\b\n" +
+	"\x06changeB\x0f\n" +
+	"\r_from_versionJ\x04\b\b\x10\t\"2\n" +
 	"\x0fFinalizeUpgrade\x12\x1f\n" +
 	"\vignore_down\x18\x01 \x01(\bR\n" +
 	"ignoreDown\"\x85\x01\n" +
@@ -2310,10 +2331,11 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12!\n" +
 	"\vincarnation\x18\xc8\x01 \x01(\x06R\vincarnation\"\x11\n" +
-	"\x0fBalanceReplicas\"]\n" +
+	"\x0fBalanceReplicas\"s\n" +
 	"\x16ChangeTopologyResponse\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x18\n" +
-	"\apending\x18\x02 \x01(\tR\apending\"*\n" +
+	"\apending\x18\x02 \x01(\tR\apending\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"*\n" +
 	"\x12DeclareLostRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"/\n" +
 	"\x13DeclareLostResponse\x12\x18\n" +

@@ -42,7 +42,10 @@ func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareR
 	if len(r.Msg.With) == 0 {
 		return nil, invalid("with is empty; name the researchers to share the job with")
 	}
-	amended, err := g.amend(ctx, &reprisev1.AmendJobRequest{Job: r.Msg.Job, SharedWith: r.Msg.With})
+	amended, err := g.amend(ctx, &reprisev1.AmendJobRequest{Job: r.Msg.Job, SharedWith: r.Msg.With, Revision: r.Msg.Revision})
+	if amended.GetStale() {
+		return nil, refuse(connect.CodeFailedPrecondition, "job %d is at revision %d, and was not shared; see what is set now, and ask again if need be", r.Msg.Job, amended.Job.Revision)
+	}
 	return respond(&reprisev1.ShareResponse{Job: amended.GetJob()}, err)
 }
 
@@ -111,6 +114,9 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 			return &reprisev1.AmendJobResponse{Job: job, Stale: true}, err
 		}
 		err = firstInvalid(checkAmendment(next, job.Spec))
+		if err == nil && req.Revision == nil && job.Revision > 0 && later == 0 {
+			err = g.pauses.refuseHeldUp(ctx)
+		}
 		if err = cmp.Or(err, g.door.spend(caller, controls, costOf(next), proto.Size(next))); err == nil {
 			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}})
 		}

@@ -18,11 +18,14 @@ import (
 
 // GetVersion returns the version that a change would replace now.
 func (g *Gateway) GetVersion(ctx context.Context, r *connect.Request[reprisev1.GetVersionRequest]) (*connect.Response[reprisev1.GetVersionResponse], error) {
-	if err := operatorOnly(ctx, "change quotas, shares, maintenance or devices"); err != nil {
+	if revoke := r.Msg.GetRevoke(); revoke != nil {
+		tokens, err := g.tokensWith(ctx, "")
+		return respond(&reprisev1.GetVersionResponse{Version: versionOfUser(revoke.User, tokens)}, err)
+	} else if err := operatorOnly(ctx, "change quotas, shares, maintenance or devices"); err != nil {
 		return nil, err
 	}
 	var standing *journalpb.Standing
-	err := invalid("the request is empty; set one of quota, share, maintenance and device")
+	err := invalid("the request is empty; set one of quota, share, maintenance, device and revoke")
 	switch change := r.Msg.Change.(type) {
 	case *reprisev1.GetVersionRequest_Quota:
 		standing, err = g.standing(ctx, "", change.Quota.GetQuota().GetProject())

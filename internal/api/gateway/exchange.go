@@ -32,6 +32,7 @@ type exchange struct {
 	door    *door
 	request *http.Request
 	cancel  context.CancelCauseFunc
+	began   time.Time
 	// writingSince is when the write that is under way began, if one is.
 	writingSince atomic.Pointer[time.Time]
 	// admitted and answering belong to the handler.
@@ -60,7 +61,7 @@ func exchangeOf(ctx context.Context) *exchange {
 // receive counts every request of the API port, with a token or without.
 func (d *door) receive(next http.Handler, likely func(http.Header) (access.Caller, bool)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		e := &exchange{ResponseWriter: w, door: d}
+		e := &exchange{ResponseWriter: w, door: d, began: time.Now()}
 		ctx, cancel := newCall(context.WithValue(r.Context(), exchangeKey{}, e))
 		e.request, e.cancel = r, cancel
 		defer e.end()

@@ -90,6 +90,7 @@ type Gateway struct {
 	// jobLine has the calls that begin and finish jobs give way to the messages of running ones.
 	jobLine  *slack.Line
 	saving   savingControls
+	pauses   *pauses
 	lookUps  *lookUps
 	heard    *heardJobs
 	laneNews laneNews
@@ -135,6 +136,7 @@ func Start(config Config) *Gateway {
 	ctx = context.WithValue(ctx, trailKey{}, g.trail)
 	g.uplink = uplink.Start(config.Node, config.Topology, g.tokens.Changed)
 	g.losses = startLossActs(ctx, g, config.Disk)
+	g.pauses = watchPauses(ctx)
 	go g.tokens.Run(ctx)
 	go g.known.follow(ctx, g.uplink.Jobs)
 

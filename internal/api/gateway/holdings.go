@@ -56,7 +56,10 @@ func (g *Gateway) stepAgent(ctx context.Context, current *journalpb.Topology, dr
 	if agent, needs := drain.NeedsAGap(status); needs {
 		pending, err = g.openWindowOf(ctx, agent)
 	} else if ask != nil {
-		err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: ask}})
+		// An agent's drain is not in the topology, so no version covers it.
+		if err = g.pauses.refuseHeldUp(ctx); err == nil {
+			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: ask}})
+		}
 	}
 	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, err)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -211,6 +212,11 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 	}):
 		return nil, refuse(connect.CodeFailedPrecondition, "that is the last operator's token that never expires; create another first")
 	}
+	if user != "" {
+		if err := g.checkUsersVersion(ctx, r.Msg, tokens); err != nil {
+			return nil, err
+		}
+	}
 	// Operators may revoke the very token that they are using, and should still hear that it worked.
 	ctx = context.WithoutCancel(ctx)
 	for _, token := range ending {
@@ -228,6 +234,26 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 		}
 	}
 	return respond(&reprisev1.RevokeTokenResponse{}, err)
+}
+
+// versionOfUser changes when a user gets a token. To revoke one does not change it, so a retry can finish what an attempt has begun.
+func versionOfUser(user string, tokens []*journalpb.Token) string {
+	var sum uint64
+	for _, token := range tokens {
+		if token.User == user {
+			sum += model.Checksum([]byte(token.Id))
+		}
+	}
+	return strconv.FormatUint(sum, 10)
+}
+
+func (g *Gateway) checkUsersVersion(ctx context.Context, req *reprisev1.RevokeTokenRequest, tokens []*journalpb.Token) error {
+	if req.Replaces == "" {
+		return g.pauses.refuseHeldUp(ctx)
+	} else if req.Replaces != versionOfUser(req.User, tokens) {
+		return refuse(connect.CodeFailedPrecondition, "the tokens of %s have changed since this was asked; list them, and ask again if need be", req.User)
+	}
+	return nil
 }
 
 func (g *Gateway) revoke(ctx context.Context, token *journalpb.Token, withUser bool) error {

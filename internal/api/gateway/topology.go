@@ -69,15 +69,24 @@ func (g *Gateway) stepTopology(ctx context.Context, req *connect.Request[reprise
 	if wanted == nil {
 		return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, nil)
 	}
+	if from := req.Msg.FromVersion; from == nil {
+		if err := g.pauses.refuseHeldUp(ctx); err != nil {
+			return nil, err
+		}
+	} else if *from != current.Version {
+		return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: "the request names another version of the topology", Stale: true}, nil)
+	}
+	change := proto.CloneOf(req.Msg)
+	change.FromVersion = nil
 	saved, err := g.setTopology(ctx, &meshpb.SetTopology{
-		Topology: wanted, Author: access.AuthorOf(ctx), Request: describeRequest(req.Msg), Finalize: req.Msg.GetFinalize() != nil,
+		Topology: wanted, Author: access.AuthorOf(ctx), Request: describeRequest(change), Finalize: req.Msg.GetFinalize() != nil,
 	})
 	if err != nil {
 		return nil, err
 	}
 	// Another change may have been saved in this one's place. The next request finds out.
 	if !proto.Equal(saved, current) {
-		g.log.Info("changed the topology", "version", saved.Version, "request", req.Msg.String())
+		g.log.Info("changed the topology", "version", saved.Version, "request", change.String())
 	}
 	if !reshape.IsGrant(req.Msg) || !proto.Equal(saved, expected) {
 		pending = "the change is being saved"

@@ -350,7 +350,7 @@ The proof covers only a resume that takes the folder as it is. By default a resu
 
 ## A leaver who never calls again
 
-**An open bug.** The jobs and schedules of someone who has left go on charging their project until an operator revokes their access. The cluster could ask the provider with a credential of its own, or pause schedules after a month without a login.
+The schedules of someone who has left go on charging their project for [30 days](bugs/a-leavers-schedule-ran-for-ever.md), unless an operator revokes their access. Their other jobs run to their ends. The cluster could ask the provider with a credential of its own.
 
 In one run a member of a project goes on leave for a month, while their schedule runs. In the other, the identity provider removes them on the first day. The cluster holds no credential of theirs, and can ask the provider only when they use a login.
 So it has the same inputs in both. The first schedule must run and charge the project, and so the second does too. A limit on how long a login's projects last would break the first run, and only shorten the second.

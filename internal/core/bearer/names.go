@@ -58,6 +58,20 @@ func (b *Table) MayRenew(name string, now int64) bool {
 	return b.HasLogin(name, 0, now-int64(Retention))
 }
 
+// HasLeft reports whether a name is that of a person whose logins have all lapsed. One that was logged out lapses no sooner than any other.
+func (b *Table) HasLeft(name string, now int64) bool {
+	person, _ := b.People.Get(name)
+	return person.GetIssuer() != "" && !slices.ContainsFunc(b.All(), func(t *journalpb.Token) bool {
+		return t.User == name && t.Login != nil && !Lapsed(t, now)
+	})
+}
+
+// IsValidAndPlain reports whether a token holds now, on an operator's word alone.
+func (b *Table) IsValidAndPlain(id string, now int64) bool {
+	t := b.Get(id)
+	return t != nil && t.Login == nil && !t.Revoked && !Expired(t, now)
+}
+
 // MayAddName is MayName under semantics 4, where a person could have many names, and a new issuer gave them all out anew.
 func (b *Table) MayAddName(p *journalpb.Person, holds bool) bool {
 	switch known, _ := b.People.Get(p.User); {

@@ -26,6 +26,7 @@ const (
 	missedLost    = "a recovery or restore gave up that part of the journal"
 	missedRunning = "its last job was still running"
 	missedRefused = "the identity provider had refused its owner, who must log in again"
+	missedAway    = "its owner had not used a login for 30 days, and must log in again"
 	missedWaiting = "it was waiting for room, or for its files"
 	missedSkipped = "the clocks went forward, so it fell on another of its times"
 )
@@ -118,6 +119,8 @@ func (g *Grid) comeDue(p *plan, budget *int) {
 	switch owner, _ := g.tokens.People.Get(p.job.info.Owner); {
 	case owner.GetRefused():
 		g.miss(p, due, due, 1, missedRefused)
+	case g.hasLostItsOwner(p):
+		g.miss(p, due, due, 1, missedAway)
 	case due+p.grace() < now || due <= p.Recovered:
 		g.miss(p, due, due, 1, outage)
 	case p.busy():
@@ -130,6 +133,12 @@ func (g *Grid) comeDue(p *plan, budget *int) {
 		g.miss(p, due, due, merged, missedSkipped)
 	}
 	g.setNext(p, next)
+}
+
+// hasLostItsOwner reports whether nothing vouches for a schedule's owner any more. The identity provider cannot be asked without them.
+func (g *Grid) hasLostItsOwner(p *plan) bool {
+	job, now := p.job.info, int64(g.now())
+	return g.Rules().PausesSchedulesOfLeavers() && !g.tokens.IsValidAndPlain(job.SubmittedBy.GetTokenId(), now) && g.tokens.HasLeft(job.Owner, now)
 }
 
 // merged returns how many further local times of a schedule fall on one of its seconds.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +15,8 @@ import (
 const (
 	// repeatAfter is how long an event stands for its repeats, and how often the events that were left out are counted up.
 	repeatAfter = 10 * time.Minute
+	// A read that no line has named yet waits no longer than newsAfter, since a crash would lose it.
+	newsAfter = 2 * time.Second
 	// Reads and refusals are paced apart, so that refusals hide no read.
 	// Each user has ownLines at once, and then one every ownGap. Callers without a known token count as one user.
 	ownLines, ownGap = 1000, 10 * time.Second
@@ -57,6 +58,9 @@ type Trail struct {
 type omissions struct {
 	count int
 	jobs  map[uint64]bool
+	// unwritten has the latest of those jobs. hasNews says that a read has no trace in the log yet.
+	unwritten []uint64
+	hasNews   bool
 	// span has the lowest and highest of the jobs that are not named.
 	span []uint64
 }
@@ -67,10 +71,15 @@ func NewTrail(ctx context.Context, log *slog.Logger) *Trail {
 	t.written, _ = simplelru.NewLRU[Event, time.Time](trailMemory, nil) // The size is positive.
 	t.own, _ = simplelru.NewLRU[[2]string, *rate.Limiter](trailMemory, nil)
 	go func() {
-		for ticks := time.Tick(repeatAfter); ctx.Err() == nil; t.countUp() {
+		for news, periods := time.Tick(newsAfter), time.Tick(repeatAfter); ; {
 			select {
-			case <-ticks:
+			case <-news:
+				t.countUp(false)
+			case <-periods:
+				t.countUp(true)
 			case <-ctx.Done():
+				t.countUp(true)
+				return
 			}
 		}
 	}()
@@ -124,29 +133,38 @@ func (t *Trail) omit(e Event) {
 	of := [3]string{e.What, e.User, e.Owner}
 	o := t.omitted[of]
 	if o == nil {
-		o = &omissions{jobs: map[uint64]bool{}}
+		o = &omissions{jobs: map[uint64]bool{}, hasNews: e.cause == ""}
 		t.omitted[of] = o
 	}
 	switch o.count++; {
 	case e.Job == 0 || e.cause != "" || o.jobs[e.Job]:
 	case t.named[e.User] < namedJobs:
-		o.jobs[e.Job] = true
+		o.jobs[e.Job], o.unwritten, o.hasNews = true, append(o.unwritten, e.Job), true
 		t.named[e.User]++
-	default:
-		o.span = append(o.span, e.Job)
+	case o.span == nil || e.Job < o.span[0] || e.Job > o.span[1]:
+		o.span, o.hasNews = append(o.span, e.Job), true
 		o.span = []uint64{slices.Min(o.span), slices.Max(o.span)}
 	}
 }
 
-func (t *Trail) countUp() {
+// countUp writes the omissions that have news, or at a period's end all of them.
+func (t *Trail) countUp(endsPeriod bool) {
 	t.mu.Lock()
-	omitted := t.omitted
-	t.omitted, t.named = map[[3]string]*omissions{}, map[string]int{}
+	due := map[[3]string]omissions{}
+	for of, o := range t.omitted {
+		if o.hasNews || endsPeriod && o.count > 0 {
+			due[of] = *o
+			o.count, o.unwritten, o.hasNews = 0, nil, false
+		}
+	}
+	if endsPeriod {
+		t.omitted, t.named = map[[3]string]*omissions{}, map[string]int{}
+	}
 	t.mu.Unlock()
-	for of, o := range omitted {
+	for of, o := range due {
 		log := t.log.With("user", of[1], "owner", of[2])
 		log.Info("access: "+of[0], "more_times", o.count)
-		for jobs := range slices.Chunk(slices.Sorted(maps.Keys(o.jobs)), jobsInALine) {
+		for jobs := range slices.Chunk(slices.Sorted(slices.Values(o.unwritten)), jobsInALine) {
 			log.Info("access: "+of[0], "jobs", jobs)
 		}
 		if o.span != nil {

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestAFloodIsCountedAndHidesNobodyElse(t *testing.T) {
@@ -64,6 +67,29 @@ func TestReadsThatHadNoLineAreStillNamed(t *testing.T) {
 		for _, want := range []string{"job=1000\n", `jobs="[1001 1002 `, ` 21000]"`, `more_jobs_within="[21001 100000]"`} {
 			if !strings.Contains(log.String(), want) || log.Len() > 300_000 {
 				t.Errorf("the log of %d bytes should have %s", log.Len(), want)
+			}
+		}
+	})
+}
+
+// A node that crashes writes no more.
+func TestAReadIsNamedWithinSecondsAndItsRepeatsAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "log")
+		log, err := os.Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer log.Close()
+		trail := NewTrail(t.Context(), slog.New(slog.NewTextHandler(log, nil)))
+		for round := range 3 {
+			for job := range uint64(ownLines + 1) {
+				trail.Note(Event{What: "read", User: "olga", Job: 1 + job, Owner: "ada"}, nil)
+			}
+			time.Sleep(newsAfter)
+			synctest.Wait()
+			if text, _ := os.ReadFile(path); bytes.Count(text, []byte("jobs=[1001]")) != 1 || bytes.Count(text, []byte("more_times")) != 1 {
+				t.Errorf("after round %d, the log ends %s", round, text[len(text)-300:])
 			}
 		}
 	})

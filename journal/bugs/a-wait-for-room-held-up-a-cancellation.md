@@ -7,9 +7,8 @@
 **Cause.** [A flood backs up in its sender](../backing-up-floods.md), and each refusal counts towards it until its time to retry. With 256 places and half a second for each, the connection was read at 512 requests a second, for as long as the cluster stayed full.
 
 **Fix.** A refusal for want of room does not count. It is no sign of a busy gateway, and it does not pass by itself.
+That left 2 s, since each submission still counted until it was answered. Now submissions wait for turns after they have been read, and stop no connection.
 
-**Test.** `TestSubmissionsThatWaitForRoomHoldUpNoConnection`.
+**Test.** `TestSubmissionsThatWaitForRoomHoldUpNoConnection`, `TestAFloodOfSubmissionsTakesTurnsUnlessOthersShareItsConnection`.
 
-**Cost.** A caller who repeats such a submission blindly is read as fast as in 00ee13eb.
-
-**What is left.** On three crowded cores the tester's calls still took 2 s, where 00ee13eb took 0.1 s at most. By reading, the 8,000 repeats a second are each pending until they are refused, so this is the wait behind one's own flood that the rule accepts. A second connection avoids it.
+**Cost.** A caller who repeats such a submission blindly is read as fast as in 00ee13eb. A flood's waiting submissions take memory, within their sender's share.

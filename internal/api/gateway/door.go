@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
@@ -115,6 +116,8 @@ type allowance struct {
 	// starts is the control leader's last word on the researcher's submissions.
 	starts  ruling
 	pending pending
+	// submitting has the turns of submissions that come alone.
+	submitting *semaphore.Weighted
 	// refusedUntil is when the last request of messages that was refused could be sent again.
 	refusedUntil time.Time
 	share        *share
@@ -135,7 +138,7 @@ func (d *door) allowanceOf(caller access.Caller) *allowance { return d.allowance
 func (d *door) allowanceNamed(user string) *allowance {
 	a, ok := d.allowances.Get(user)
 	if !ok {
-		a = &allowance{early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns()}
+		a = &allowance{early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns(), submitting: semaphore.NewWeighted(mostPending)}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
 		}

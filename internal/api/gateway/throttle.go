@@ -14,8 +14,9 @@ import (
 )
 
 // To read a request and refuse it, or join it to the one that it repeats, costs half as much as a job. A caller who repeats blindly can ask for
-// any number of those. So a submission is pending until it is answered, and any refused request until its time to retry. While a researcher
-// has too many pending, the connections that brought them are not read, and the flood backs up in its sender. Calls in a batch do not count.
+// any number of those. So a researcher's submissions take turns, which last until they are answered, or if refused until their time to retry.
+// Those that wait hold up nothing else. Any other refused request is pending until its time to retry. While a researcher has too many pending,
+// the connections that brought them are not read, and the flood backs up in its sender. Calls in a batch do not count.
 
 const (
 	mostPending = 256
@@ -85,38 +86,56 @@ func (c *connection) Read(b []byte) (int, error) {
 	return c.Conn.Read(b)
 }
 
-// countPending counts a request until done is called.
-func countPending(ctx context.Context) (done func()) {
+// soleUser returns a request's connection and its user's allowance, or nil if others share it.
+func soleUser(ctx context.Context) (*connection, *allowance) {
 	c, counted := ctx.Value(connectionKey{}).(*connection)
 	if !counted || c.throttle.user.Load() == nil || c.throttle.shared.Load() {
-		return func() {}
+		return nil, nil
 	}
 	d := c.all.door
 	d.mu.Lock()
-	p := &d.allowanceNamed(*c.throttle.user.Load()).pending
-	d.mu.Unlock()
-	p.add(1)
-	c.throttle.pending.Store(p)
-	return func() { p.add(-1) }
+	defer d.mu.Unlock()
+	return c, d.allowanceNamed(*c.throttle.user.Load())
 }
 
-// countRefusal takes the outcome of a request. A wait for room does not count: it may last until the same connection brings a cancellation.
+// restAfter returns how long an outcome counts. A wait for room does not: it may last until the same connection brings a cancellation.
+func restAfter(err error) time.Duration {
+	refusal, coded := errors.AsType[*connect.Error](err)
+	if !coded || refusal.Code() != connect.CodeResourceExhausted || refusal.Meta().Get(NoRoomHeader) != "" {
+		return 0
+	}
+	ms, _ := strconv.Atoi(refusal.Meta().Get(RetryHeader)) // Without a time, it is not to be repeated.
+	return min(time.Duration(ms)*time.Millisecond, longestHint)
+}
+
+// countRefusal takes the outcome of a request.
 func countRefusal(ctx context.Context, err error) {
-	if refusal, coded := errors.AsType[*connect.Error](err); coded && refusal.Code() == connect.CodeResourceExhausted && refusal.Meta().Get(NoRoomHeader) == "" {
-		if ms, err := strconv.Atoi(refusal.Meta().Get(RetryHeader)); err == nil {
-			time.AfterFunc(min(time.Duration(ms)*time.Millisecond, longestHint), countPending(ctx))
+	if rest := restAfter(err); rest > 0 {
+		if c, user := soleUser(ctx); user != nil {
+			user.pending.add(1)
+			c.throttle.pending.Store(&user.pending)
+			time.AfterFunc(rest, func() { user.pending.add(-1) })
 		}
 	}
 }
 
-// throttled counts the calls that come alone.
+// throttled is for the calls that come alone.
 func throttled(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if req.Spec().Procedure == reprisev1connect.RepriseServiceSubmitProcedure {
-			defer countPending(ctx)()
+	return func(ctx context.Context, req connect.AnyRequest) (_ connect.AnyResponse, err error) {
+		if req.Spec().Procedure != reprisev1connect.RepriseServiceSubmitProcedure {
+			defer func() { countRefusal(ctx, err) }()
+		} else if _, user := soleUser(ctx); user != nil {
+			if err := user.submitting.Acquire(ctx, 1); err != nil {
+				return nil, public(ctx, err)
+			}
+			defer func() {
+				if rest := restAfter(err); rest > 0 {
+					time.AfterFunc(rest, func() { user.submitting.Release(1) })
+				} else {
+					user.submitting.Release(1)
+				}
+			}()
 		}
-		response, err := next(ctx, req)
-		countRefusal(ctx, err)
-		return response, err
+		return next(ctx, req)
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -35,7 +36,7 @@ func (s *slowSubmits) Submit(context.Context, *connect.Request[reprisev1.SubmitR
 	return respond(new(reprisev1.SubmitResponse), nil)
 }
 
-func TestAFloodBacksUpInItsSenderUnlessOthersShareItsConnection(t *testing.T) {
+func TestAFloodOfSubmissionsTakesTurnsUnlessOthersShareItsConnection(t *testing.T) {
 	const flood = 3000
 	for name, test := range map[string]struct {
 		refuses, heldBack bool
@@ -48,8 +49,9 @@ func TestAFloodBacksUpInItsSenderUnlessOthersShareItsConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			service := &slowSubmits{refuses: test.refuses, released: make(chan struct{})}
 			_, api := reprisev1connect.NewRepriseServiceHandler(service, connect.WithInterceptors(connect.UnaryInterceptorFunc(throttled)))
+			var read atomic.Int64
 			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if claim(w, r, &access.Caller{User: r.Header.Get("User")}) {
+				if read.Add(1); claim(w, r, &access.Caller{User: r.Header.Get("User")}) {
 					api.ServeHTTP(w, r)
 				}
 			}))
@@ -57,6 +59,8 @@ func TestAFloodBacksUpInItsSenderUnlessOthersShareItsConnection(t *testing.T) {
 			server.Config.ConnContext, server.Config.HTTP2 = withConnection, &http.HTTP2Config{MaxConcurrentStreams: 2 * flood}
 			server.StartTLS()
 			defer server.Close()
+			release := sync.OnceFunc(func() { close(service.released) })
+			defer release()
 			client := reprisev1connect.NewRepriseServiceClient(server.Client(), server.URL)
 			var calls sync.WaitGroup
 			submit := func(user string, count int) {
@@ -82,9 +86,17 @@ func TestAFloodBacksUpInItsSenderUnlessOthersShareItsConnection(t *testing.T) {
 			if submit("hog", flood); !test.heldBack {
 				await(mostPending + flood)
 			} else if time.Sleep(400 * time.Millisecond); service.arrived.Load() > flood/2 && time.Since(began) < longestHint {
-				t.Errorf("%d requests have been read", service.arrived.Load())
+				t.Errorf("%d requests have had a turn", service.arrived.Load())
 			}
-			close(service.released)
+			if !test.refuses { // All have been read, and so is a call that follows them.
+				eventually(t, "the flood to be read", func() bool { return read.Load() >= mostPending+flood })
+				cancel := connect.NewRequest(new(reprisev1.CancelRequest))
+				cancel.Header().Set("User", "hog")
+				if _, err := client.Cancel(t.Context(), cancel); connect.CodeOf(err) != connect.CodeUnimplemented {
+					t.Errorf("a cancellation gets %v", err)
+				}
+			}
+			release()
 			calls.Wait()
 		})
 	}
@@ -102,6 +114,22 @@ func TestSubmissionsThatWaitForRoomHoldUpNoConnection(t *testing.T) {
 		countRefusal(ctx, overloaded(longestHint, errors.New("busy")))
 		if pending := c.throttle.pending.Load().await(); pending != 1 {
 			t.Errorf("%d requests are pending, and only one was refused for overload", pending)
+		}
+		time.Sleep(longestHint)
+	})
+}
+
+func TestAConnectionIsNotReadWhileManyOfItsRefusalsArePending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		far.Close()
+		c, began := &connection{Conn: near, all: &connections{door: newDoor()}}, time.Now()
+		c.throttle.usedBy("hog")
+		for range mostPending {
+			countRefusal(context.WithValue(t.Context(), connectionKey{}, c), overloaded(longestHint, errors.New("busy")))
+		}
+		if _, _ = c.Read(make([]byte, 1)); time.Since(began) < longestHint {
+			t.Errorf("it is read after %v", time.Since(began))
 		}
 		time.Sleep(longestHint)
 	})

@@ -8,7 +8,7 @@ Reading the code showed that a supervisor was not enough either. The default one
 | Refuse other owners' calls to a process without a supervisor | Every such service that works today would stop answering at the upgrade. Four bad calls would still end one that had added `supervisor()`. |
 | Give such a service a default supervisor | A restart loses the process's state, so a service that counts or caches would go on with wrong answers, unasked. If that process is `main`, it would also spawn its children twice. An end is better than that. |
 | Go back to the `recv`, and keep what the step changed | It needs no copy of the data, but half of an update would stay, while the step's messages were dropped. |
-| Copy each object when the step first changes it | Exact at any size, and cheap for a step that only reads. It needs a barrier in each of the interpreter's fast paths that write, and a log that checkpoints can save in mid-step. Not built. |
+| Copy each object when the step first changes it | Exact at any size, and cheap for a step that only reads. It needs a barrier in each of the interpreter's fast paths that write, and a log that checkpoints can save in mid-step. [Built later](#noting-changes), for the steps that get no copy. |
 | Copy now and then, keep the messages since, and run those steps again after a failure | Exact at any size and rate. But each host call would need a silent form with its recorded answer, and the copy and the messages would stay in memory and in checkpoints. Not built. |
 | Copy the process before every call, and put the copy back | Built first. It made busy services up to 130 times slower. |
 | **The same, with a share of the service's fuel** | Chosen. It is exact where it applies, and the cell did it already for large calls. |
@@ -40,7 +40,7 @@ One caller kept 200 calls under way for 2 s, on a cluster of one machine with th
 | A dict of 3,000 lists | 26,000 | 590 | 29,000 |
 | 2,000 lists of 100, which the copy finds too large only at its end | 35,000 | 260 | 24,000 |
 
-So copies of over 4 KiB get a 32nd of the service's fuel, and may run three seconds into debt. That covers about 80 calls a second to the dict above, whose copy costs 200,000 fuel, after a burst of 240. A busier service is as exposed as it was, and needs a supervisor.
+So copies of over 4 KiB get a 32nd of the service's fuel, and may run three seconds into debt. That covers about 80 calls a second to the dict above, whose copy costs 200,000 fuel, after a burst of 240. A busier service has its changes [noted](#noting-changes).
 At first a busy service still spent its whole share, on one call in many. Now a call that gets no copy is charged for one too, so a service that stays busy makes none. `small.json` with 768 KiB in its service allocates 39 MB a second, and 41 under the last release.
 As it is, with 64 KiB, its calls fit the share and are copied: it allocates 113 MB a second in place of 44, and takes 0.1 cores more.
 An undone call clears the debt, since bad calls come in runs, as from an array's members. A stranger can thus slow a service, which is better than ending it.
@@ -68,3 +68,17 @@ Prices, bounds and saved states are the same, and lists and dicts are still copi
 
 The first plan sent such writes to the interpreter's slow path. That costs more fuel, so a restored machine, which owes no copy, would have diverged. The inner loop therefore remembers them itself.
 300 random programs give the same snapshots and fuel as with copies made at once, and caught five planted faults.
+
+## Noting changes
+
+In semantics 7, a step that gets no copy keeps only its stack, and a note for each change: the object, the position, and what was there. A failure takes them back in reverse, and rebuilds the index of each dict that gained or lost a key.
+So the cost follows what a call changes, and not what the service holds. While notes are taken, the inner loop leaves every change to the general code, which keeps the barrier to one test in each of six places.
+
+| Option | Against |
+|---|---|
+| Note only *that* something changed, and undo the steps that changed nothing | Most services count or cache before they can fail. |
+| Keep the notes outside the semantics, as with arrays, and make the copy when a checkpoint comes | A dict would have to be wound back and forth exactly, and the notes could have no price or bound. |
+| Drop the copies, and always take notes | Notes can overflow, and a step that changes much is slower with them. |
+
+The notes are not held against the memory limit, so no sound program runs out because of them. They are given up if they grow too large.
+Random programs that make every kind of change run each step twice, and take the first back. Their threads must then save to the same bytes, also if they were restored in mid-step.

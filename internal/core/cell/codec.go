@@ -15,6 +15,8 @@ type codec struct {
 	invalid bool
 	// hasSettings says that the program sees devices' settings.
 	hasSettings, hasLaterSettings bool
+	// hasNotes says that a step may be undone by its changes.
+	hasNotes bool
 }
 
 func (k *codec) loading() bool { return k.decoder != nil }

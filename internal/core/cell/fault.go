@@ -31,8 +31,9 @@ func describe(err error) string {
 // supervisor, that one's parents, and then the job.
 func (c *Cell) fail(p *process, err error) {
 	undo := c.step.undo
-	c.step.undo = nil
-	c.m.CompleteSnapshot()
+	if c.step.undo = nil; undo != nil && !c.m.Rewind(&undo.Snapshot) {
+		undo = nil
+	}
 	c.abandon()
 	exhausted := 0 // the highest supervisor that has given up
 	for handle := p.supervisor; handle != 0; handle = c.supervisors.of(handle).parent {

@@ -127,6 +127,7 @@ func (c *Cell) load(program *Program, state stored.Bytes) error {
 
 // walkShared covers what comes before the processes.
 func (c *Cell) walkShared(k *codec) {
+	k.hasNotes = c.m.Rules().UndoesCallsByTheirChanges()
 	k.hasSettings, k.hasLaterSettings = c.showsSettings(), c.showsLaterSettings()
 	k.settings(&c.latestSettings)
 	if c.m.Rules().ListsDevices() {

@@ -63,19 +63,28 @@ func (c *Cell) prepareUndo(p *process, m *message) {
 	case c.isLargeCall(m):
 		c.copyForUndo(p, m.origin, min(most, limit))
 	}
+	if exposed && c.argsJSON == "" && c.step.undo == nil && c.m.Rules().UndoesCallsByTheirChanges() {
+		c.step.undo = c.newUndo(p, m.origin)
+		c.m.NoteChanges(&c.step.undo.Snapshot, &p.thread, p.atExit)
+	}
 }
 
 func (c *Cell) oweCopy() {
 	c.copiesPaidAt = min(max(c.copiesPaidAt, c.now)+c.copyPrice, c.now+2*burst)
 }
 
-func (c *Cell) copyForUndo(p *process, origin, most int64) {
+func (c *Cell) newUndo(p *process, origin int64) *undo {
 	deadline, _ := p.answer.AsInt()
 	u := c.env.undo
 	if c.env.undo = nil; u == nil {
 		u = new(undo)
 	}
 	*u = undo{filter: p.filter, deadline: model.Time(deadline), origin: origin}
+	return u
+}
+
+func (c *Cell) copyForUndo(p *process, origin, most int64) {
+	u := c.newUndo(p, origin)
 	if c.m.TakeSnapshot(&u.Snapshot, &p.thread, p.atExit, most) {
 		c.step.undo = u
 	} else {
@@ -113,6 +122,11 @@ func (s *step) walkFuel(k *codec) {
 		numbers(k, &u.filter)
 		numbers(k, &u.deadline)
 		numbers(k, &u.origin)
+		if k.hasNotes && k.loading() {
+			k.decoder.Notes(&u.Snapshot)
+		} else if k.hasNotes {
+			k.encoder.Notes(&u.Snapshot)
+		}
 	})
 	k.require(s.process != nil && s.undo != nil && s.undo.Thread.Status() == vm.Blocked)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // Its state lies in a closure, an alias and a loop over a dict. A large call's step changes that, and spans epochs before it fails.
@@ -179,18 +178,17 @@ func TestCopiesDoNotSlowABusyService(t *testing.T) {
 }
 
 // Each gets its good calls, a rest, and then ten more at once with the bad ones.
-func TestWhichBusyServicesOutliveAFailedCall(t *testing.T) {
+func TestBusyServicesOutliveAFailedCall(t *testing.T) {
 	for name, c := range map[string]struct {
 		ballast, good, bad int
 		rest               time.Duration
-		outlives           bool
 	}{
-		"a small one, however busy":          {0, 20_000, 1, 0, true},
-		"a large one that has had a rest":    {3000, 300, 1, 3 * time.Second, true},
-		"a large one, however many fail":     {3000, 1, 300, 0, true},
-		"one that was busy long ago":         {3000, 5000, 1, 4 * time.Second, true},
-		"not one that was busy a moment ago": {3000, 5000, 1, time.Second, false},
-		"not a large one that has just paid": {3000, 300, 1, 0, false},
+		"a small one, however busy":       {0, 20_000, 1, 0},
+		"a large one that has had a rest": {3000, 300, 1, 3 * time.Second},
+		"a large one, however many fail":  {3000, 1, 300, 0},
+		"one that was busy long ago":      {3000, 5000, 1, 4 * time.Second},
+		"one that was busy a moment ago":  {3000, 5000, 1, time.Second},
+		"a large one that has just paid":  {3000, 300, 1, 0},
 	} {
 		for _, restores := range []bool{false, true} {
 			l := newLane(t)
@@ -211,7 +209,7 @@ func TestWhichBusyServicesOutliveAFailedCall(t *testing.T) {
 					l.mark(time.Millisecond)
 				}
 			}
-			if got := resultAfterCalls(l, 3); (got != "") != c.outlives || got == "no end" {
+			if got := resultAfterCalls(l, 3); got == "" || got == "no end" {
 				t.Errorf("%s, with restores %t: it gives %q", name, restores, got)
 			}
 		}
@@ -281,7 +279,6 @@ func TestARecvKeepsItsTimeoutThroughFailedCalls(t *testing.T) {
 }
 
 func TestAFailedCallEndsNoServiceThatIsBusy(t *testing.T) {
-	knownbug.Fails(t, "the service has failed")
 	l := newLane(t)
 	l.mark(0)
 	l.decide(job1, startOf(t, fmt.Sprintf(timedService, "{i: [i] for i in range(3000)}", 5001), &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}}))
@@ -289,5 +286,35 @@ func TestAFailedCallEndsNoServiceThatIsBusy(t *testing.T) {
 	calls(5002, "1 if _ == 5000 else 'a'")(l)
 	if resultAfterCalls(l, 5) == "" {
 		t.Error("the service has failed")
+	}
+}
+
+// Its bad call changes its table before it fails, in a step that is long enough to span epochs.
+func TestABusyServiceLosesWhatAFailedCallChanged(t *testing.T) {
+	const source = `
+def main(args):
+    table, count = {i: [i] for i in range(3000)}, 0
+    while True:
+        m = recv(timeout = 3, kind = "call")
+        if m == None:
+            return [count, len(table), len(table[7]), table.keys()[0]]
+        count += 1
+        table[7].append(m.value)
+        if m.value == 1:
+            table["new"] = table.pop(0)
+            for _ in range(1000000):
+                pass
+        reply(m.origin, m.value.upper())
+`
+	for _, restores := range []bool{false, true} {
+		l := newLane(t)
+		l.checkpoint = restores
+		l.mark(0)
+		l.decide(job1, startOf(t, source, &reprisev1.JobSpec{Serves: "s", Allow: []string{"*"}, Millicores: 1}))
+		l.mark(time.Second)
+		calls(100, "1 if _ == 90 else 'a'")(l)
+		if got := resultAfterCalls(l, 20); got != "[99,3000,100,0]" {
+			t.Errorf("with restores %t, it gives %q", restores, got)
+		}
 	}
 }

@@ -196,7 +196,9 @@ func addElements(kind Kind, x, y uint64) uint64 {
 
 // wordToChange returns an element of an array that may be changed. Apart from the inner loop, nothing changes one in another way.
 func (m *Machine) wordToChange(v, index Value) *uint64 {
-	word := &mutable(v).array()[checkIndex(v, index)]
+	at := checkIndex(mutable(v), index)
+	word := &v.array()[at]
+	m.note(note{object: v, kind: wasElement, at: at, bits: *word})
 	if v.header().owed() && !m.owed.remember(word) {
 		m.CompleteSnapshot()
 	}

@@ -131,6 +131,9 @@ func (m *Machine) get(d *dict, key Value) Value {
 func (m *Machine) put(d *dict, key, value Value) bool {
 	i, hash := m.locate(d, key)
 	if i >= 0 {
+		if m.notesChangesOf(d) {
+			m.note(note{object: m.changing, kind: wasElement, at: i, old: d.entries[i].value})
+		}
 		d.entries[i].value = value
 		return false
 	}
@@ -164,6 +167,9 @@ func (m *Machine) insert(d *dict, e entry) {
 	}
 	d.live++
 	d.version++
+	if m.notesChangesOf(d) {
+		m.note(note{object: m.changing, kind: wasShorter, at: len(entries) - 1})
+	}
 }
 
 // remove deletes key and returns its value, or the absent Value.
@@ -175,7 +181,13 @@ func (m *Machine) remove(d *dict, key Value) Value {
 }
 
 func (m *Machine) removeAt(d *dict, i int) entry {
-	removed := d.entries[i]
+	removed, compacts := d.entries[i], len(d.entries) > 2*(d.live-1)+smallDict/2
+	if m.notesChangesOf(d) && compacts {
+		m.noteAll(m.changing)
+	} else if m.notesChangesOf(d) {
+		m.note(note{object: m.changing, kind: wasElement, at: i, old: removed.value})
+		m.note(note{object: m.changing, kind: wasWith, at: i, old: removed.key, bits: uint64(removed.hash)})
+	}
 	if d.index != nil {
 		m.fuel += d.unindex(i) * fuelProbe
 	}
@@ -183,7 +195,7 @@ func (m *Machine) removeAt(d *dict, i int) entry {
 	d.live--
 	d.version++
 	d.skipDeleted()
-	if len(d.entries) > 2*d.live+smallDict/2 {
+	if compacts {
 		m.chargeEach(len(d.entries), fuelVisit)
 		live := make([]entry, 0, d.live)
 		for _, e := range d.entries {

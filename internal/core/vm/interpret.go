@@ -100,7 +100,10 @@ func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 	case opGetCell:
 		unassigned("local", p.locals[in.b])
 	case opSetCell:
-		raise(CodeFrozen, "cannot assign %s: a frozen function shares it", p.locals[in.a])
+		if cell := regs[in.a]; !cell.is(kindCell) || cell.immutable() {
+			raise(CodeFrozen, "cannot assign %s: a frozen function shares it", p.locals[in.a])
+		}
+		m.setElement(regs[in.a], 0, value(in.b))
 	case opIn:
 		regs[in.a] = Bool(m.contains(value(in.c), value(in.b)))
 	case opNeg, opPos, opInvert:
@@ -130,11 +133,11 @@ func (m *Machine) execute(f *frame, in *instruction, regs []Value) {
 			regs[in.a] = m.newDict(KindDict)
 		}
 	case opAppend:
-		m.appendTo(mutable(expect(regs[in.a], KindList)).seq(), value(in.b))
+		m.appendTo(m.listToExtend(expect(regs[in.a], KindList)), value(in.b))
 	case opToTuple:
 		regs[in.a] = m.collect(KindTuple, value(in.b))
 	case opPutNew:
-		if key := value(in.b); !m.put(mutable(expect(regs[in.a], KindDict)).dict(), key, value(in.c)) {
+		if key := value(in.b); !m.put(m.dictToChange(expect(regs[in.a], KindDict)), key, value(in.c)) {
 			raise(CodeKey, "duplicate key: %s", key)
 		}
 	case opIndex:

@@ -4,20 +4,22 @@ import "slices"
 
 // list returns the receiver, which must be changeable.
 func (c *Call) list() *sequence { return mutable(c.receiver).seq() }
-func (c *Call) dict() *dict     { return mutable(c.receiver).dict() }
+func (c *Call) dict() *dict     { return c.Machine.dictToChange(c.receiver) }
 
 func listMethods() []definition {
 	return []definition{
 		{"append", "x", func(m *Machine, c *Call) Value {
-			m.appendTo(c.list(), c.Arg(0))
+			m.appendTo(m.listToExtend(c.receiver), c.Arg(0))
 			return None
 		}},
-		{"clear", "", func(_ *Machine, c *Call) Value {
-			c.list().elems = nil
+		{"clear", "", func(m *Machine, c *Call) Value {
+			list := c.list()
+			m.noteAll(c.receiver)
+			list.elems = nil
 			return None
 		}},
 		{"extend", "iterable", func(m *Machine, c *Call) Value {
-			m.appendTo(c.list(), m.elements(c.Arg(0))...)
+			m.appendTo(m.listToExtend(c.receiver), m.elements(c.Arg(0))...)
 			return None
 		}},
 		{"index", "x, start?, end?", func(m *Machine, c *Call) Value {
@@ -32,13 +34,14 @@ func listMethods() []definition {
 			m.appendTo(list, None)
 			copy(list.elems[i+1:], list.elems[i:])
 			list.elems[i] = c.Arg(1)
+			m.note(note{object: c.receiver, kind: wasWithout, at: i})
 			return None
 		}},
 		{"pop", "index?", func(m *Machine, c *Call) Value {
-			return m.deleteElement(c.list(), checkIndex(c.receiver, c.Arg(0).or(Int(-1))))
+			return m.deleteElement(mutable(c.receiver), checkIndex(c.receiver, c.Arg(0).or(Int(-1))))
 		}},
 		{"remove", "x", func(m *Machine, c *Call) Value {
-			m.deleteElement(c.list(), m.findElement(c, 0, c.receiver.Len()))
+			m.deleteElement(mutable(c.receiver), m.findElement(c, 0, c.receiver.Len()))
 			return None
 		}},
 	}
@@ -54,15 +57,19 @@ func (m *Machine) findElement(c *Call, lo, hi int) int {
 	panic(Errorf(CodeValue, "%s: %s is not in the list", c.callee.name, c.Arg(0)))
 }
 
-func (m *Machine) deleteElement(list *sequence, i int) Value {
+func (m *Machine) deleteElement(from Value, i int) Value {
+	list := from.seq()
 	m.charge(int64(len(list.elems) - i))
 	v := list.elems[i]
+	m.note(note{object: from, kind: wasWith, at: i, old: v})
 	list.elems = slices.Delete(list.elems, i, i+1)
 	return v
 }
 
-func clearReceiver(_ *Machine, c *Call) Value {
-	c.dict().clear()
+func clearReceiver(m *Machine, c *Call) Value {
+	d := c.dict()
+	m.noteAll(c.receiver)
+	d.clear()
 	return None
 }
 

@@ -106,6 +106,7 @@ func randomFunctions() []definition {
 		}},
 		{"shuffle", "list", func(m *Machine, c *Call) Value {
 			elems := mutable(c.typed(0, KindList)).seq().elems
+			m.noteAll(c.Arg(0))
 			m.chargeEach(len(elems), fuelVisit+missCost(len(elems))/4)
 			for i := len(elems) - 1; i > 0; i-- {
 				j := c.Thread.below(uint64(i + 1))

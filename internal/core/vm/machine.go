@@ -65,6 +65,9 @@ type Machine struct {
 	// snapshot is the one that is being made, if any.
 	snapshot *Snapshot
 	owed     owedCopies
+	// noting is the snapshot that takes note of changes, if any. It is saved by its host. changing is the last dict or set that was to be changed.
+	noting   *Snapshot
+	changing Value
 	*Scratch
 }
 

@@ -88,6 +88,9 @@ func (m *Machine) count() *Census {
 
 func (m *Machine) takeCensus() {
 	c := m.count()
+	if m.noting != nil {
+		m.weighNotes(c)
+	}
 	m.used, m.garbage = c.bytes, 0
 	m.fuel += c.fuel
 	m.opStart += c.fuel // the operation that happened to trigger it is not to blame
@@ -275,7 +278,7 @@ func (m *Machine) Freeze() {
 	}
 }
 
-// mutable checks that the object v may be changed, and returns it.
+// mutable checks that the object v may be changed, and returns it. Each change must also be noted; see changes.go.
 func mutable(v Value) Value {
 	if v.header().frozen() {
 		raise(CodeFrozen, "cannot change a frozen %s: globals are shared and read-only once the top level has run, so work on a copy", v.Kind())

@@ -137,12 +137,12 @@ func (m *Machine) binary(op opcode, x, y Value) Value {
 	switch op {
 	case opAddInPlace:
 		if op = opAdd; x.Kind() == KindList {
-			m.appendTo(mutable(x).seq(), m.elements(y)...)
+			m.appendTo(m.listToExtend(x), m.elements(y)...)
 			return x
 		}
 	case opOrInPlace:
 		if op = opOr; x.Kind() == KindDict && y.Kind() == KindDict {
-			m.update(mutable(x).dict(), y)
+			m.update(m.dictToChange(x), y)
 			return x
 		}
 	}

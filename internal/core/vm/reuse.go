@@ -39,6 +39,8 @@ type Scratch struct {
 	spareStructs [maxSpareFields + 1][]*record
 	spareArrays  [][]unsafe.Pointer // by length
 	spareWords   int
+	spareStack   []Value
+	spareNotes   []note
 }
 
 // Forget drops the references that the last calls left behind, so that they keep
@@ -67,7 +69,9 @@ func (s *Scratch) blankArray(kind Kind, n int) Value {
 
 // freeArray takes an array to which nothing refers.
 func (m *Machine) freeArray(v Value) {
-	if (*header)(v.p).owed() {
+	if m.noting != nil && m.isNoted(v) {
+		return
+	} else if (*header)(v.p).owed() {
 		m.CompleteSnapshot()
 	}
 	m.used = max(0, m.used-arrayBytes(v.arrayLen()))

@@ -196,9 +196,9 @@ func (m *Machine) index(v, key Value) Value {
 func (m *Machine) setIndex(v, key, x Value) {
 	switch kind := v.Kind(); {
 	case kind == KindDict:
-		m.put(mutable(v).dict(), key, x)
+		m.put(m.dictToChange(v), key, x)
 	case kind == KindList:
-		mutable(v).seq().elems[checkIndex(v, key)] = x
+		m.setElement(v, checkIndex(mutable(v), key), x)
 	case v.isArray():
 		*m.wordToChange(v, key) = elementBits(kind, x)
 	case kind == KindMatrix:

@@ -168,7 +168,7 @@ func (m *Machine) takeShortCut(q *quick, w operands, methods []*methodTable) (do
 		}
 	case cutSetIndex, cutPutNew:
 		x, key := w.value(q.a), w.value(q.b)
-		if !x.is(KindDict) || x.dict().frozen() {
+		if !x.is(KindDict) || x.dict().frozen() || m.noting != nil {
 			return false
 		}
 		i, hash := m.locateIn(q, x.dict(), key)
@@ -257,7 +257,7 @@ func (m *Machine) formatTuple(f *frame, regs []Value) {
 
 func (m *Machine) appendOne(list, x Value) (done bool) {
 	if done = list.is(KindList) && !list.seq().frozen(); done {
-		m.appendTo(list.seq(), x)
+		m.appendTo(m.listToExtend(list), x)
 	}
 	return done
 }

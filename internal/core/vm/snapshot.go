@@ -1,11 +1,13 @@
 package vm
 
-// Snapshot is a copy of a blocked thread, and of a value that may share objects with it. It can take the thread's place after CompleteSnapshot.
+// Snapshot is a copy of a blocked thread, and of a value that may share objects with it. It can take the thread's place after Rewind.
 type Snapshot struct {
 	Thread Thread
 	Beside Value
 	// arrays are those that were made for it. They are not saved.
 	arrays []Value
+	method snapshotMethod
+	notes  []note
 }
 
 // TakeSnapshot fills an empty snapshot, and reports false if that would take more than so many bytes.
@@ -46,7 +48,9 @@ func (m *Machine) CompleteSnapshot() { m.owed.pay() }
 
 // DropSnapshot takes the latest if it has not been used, so that nothing else refers to its arrays. The next uses them again.
 func (m *Machine) DropSnapshot(s *Snapshot) {
-	m.owed.cancel()
+	if m.owed.cancel(); m.noting == s {
+		m.dropNotes(s)
+	}
 	for _, array := range s.arrays {
 		m.spareArray(array)
 	}

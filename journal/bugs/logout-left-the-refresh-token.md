@@ -5,4 +5,4 @@
 - **Cause.** Only the cluster's token was revoked.
 - **Fix.** `LogOut` takes the renewal key, and the gateway revokes the refresh token by RFC 7009 if the provider's metadata has an endpoint.
 - **Test.** `TestTheLastLogoutEndsItsRefreshTokenAndNoneLocksAPersonOut`.
-- **Cost and limits.** It does so only for a person's last renewable login, since a provider may end the others with it, which would pause their schedules. A failure is logged at the node, and not tried again.
+- **Cost and limits.** It does so only for a person's last renewable login, since a provider may end the others with it, which would pause their schedules. A failure is logged at the node, which tries again for about a day, unless it stops or the person logs in again.

@@ -116,6 +116,7 @@ type Gateway struct {
 	mux             *http.ServeMux
 	server          *http.Server
 	stop            context.CancelFunc
+	closed          <-chan struct{}
 }
 
 // Start runs a gateway, which takes requests once Serve is called.
@@ -127,7 +128,7 @@ func Start(config Config) *Gateway {
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), scripts: newScriptStates(), owed: newOwedAnswers(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
-		memberships: newMemberships(), configured: config.Journals,
+		memberships: newMemberships(), configured: config.Journals, closed: ctx.Done(),
 	}
 	g.jobLine = slack.NewLine(func() bool { return g.uplink.RoutesLate() })
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)

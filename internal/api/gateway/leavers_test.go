@@ -112,6 +112,8 @@ func TestTheLastLogoutEndsItsRefreshTokenAndNoneLocksAPersonOut(t *testing.T) {
 	logOut(last, 1)
 	c.idp.Down.Store(true)
 	logOut(bob, 1)
+	c.idp.Down.Store(false)
+	eventually(t, "a later try at the provider", func() bool { return c.idp.Revocations.Load() == 2 })
 }
 
 func TestARetryReturnsADependentWhoseSourceWasUnshared(t *testing.T) {

@@ -163,12 +163,39 @@ func (l logins) end(ctx context.Context, login *journalpb.Token, key string) err
 	if err == nil {
 		err = l.g.revoke(ctx, login, false)
 	}
-	if err == nil && refreshToken != "" {
-		if failure := l.provider.Revoke(ctx, refreshToken); failure != nil {
-			l.g.trail.Note(access.Event{What: "a login was not ended at the provider", User: login.User, TokenID: login.Id}, failure)
-		}
+	if err == nil && refreshToken != "" && !l.endAtProvider(ctx, login, refreshToken) {
+		go l.retryAtProvider(ctx, login, refreshToken)
 	}
 	return err
+}
+
+func (l logins) endAtProvider(ctx context.Context, login *journalpb.Token, refreshToken string) (ended bool) {
+	failure := l.provider.Revoke(ctx, refreshToken)
+	if failure != nil {
+		l.g.trail.Note(access.Event{What: "a login was not ended at the provider", User: login.User, TokenID: login.Id}, failure)
+	}
+	return failure == nil
+}
+
+// retryAtProvider goes on for about a day, unless the node stops or the person logs in again.
+func (l logins) retryAtProvider(ctx context.Context, login *journalpb.Token, refreshToken string) {
+	for wait := time.Second; wait < 12*time.Hour; wait *= 2 {
+		select {
+		case <-time.After(wait):
+		case <-l.g.closed:
+			return
+		}
+		if hasOther, err := l.hasOtherLogin(ctx, login); hasOther || err == nil && l.endAtProvider(ctx, login, refreshToken) {
+			return
+		}
+	}
+}
+
+func (l logins) hasOtherLogin(ctx context.Context, login *journalpb.Token) (bool, error) {
+	all, err := l.g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}})
+	return slices.ContainsFunc(all.GetTokens(), func(t *journalpb.Token) bool {
+		return t.User == login.User && t.Id != login.Id && !t.Revoked && t.Login.GetRenewAt() != 0
+	}), err
 }
 
 // lastRefreshToken returns nothing if the person has another login that can be renewed.
@@ -177,10 +204,7 @@ func (l logins) lastRefreshToken(ctx context.Context, login *journalpb.Token, ke
 	if l.provider == nil || key == "" {
 		return "", nil
 	}
-	all, err := l.g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}})
-	if err != nil || slices.ContainsFunc(all.Tokens, func(t *journalpb.Token) bool {
-		return t.User == login.User && t.Id != login.Id && !t.Revoked && t.Login.GetRenewAt() != 0
-	}) {
+	if hasOther, err := l.hasOtherLogin(ctx, login); hasOther || err != nil {
 		return "", err
 	}
 	held, err := l.g.heldToken(ctx, login.Id)

@@ -40,6 +40,9 @@ func LastNames(topology *journalpb.Topology, status *reprisev1.GetClusterRespons
 	return last
 }
 
+// maxClaim is far more nodes than a cluster has.
+const maxClaim = 10_000
+
 // claim keeps only the latest of each role, since names are given out in order.
 func (p *plan) claim(request *reprisev1.ClaimNames) error {
 	first, _ := model.ParseNode(request.GetFirst()) // A bad name has no role.
@@ -52,6 +55,8 @@ func (p *plan) claim(request *reprisev1.ClaimNames) error {
 	}
 	if last := LastNames(p.next, p.status)[id.Role()]; first <= last {
 		return fmt.Errorf("names through %s have been given out meanwhile; try again", last)
+	} else if id.Number()-last.Number() > maxClaim {
+		return fmt.Errorf("%s is over %d names past the last in use, and later nodes would have too few left", id, maxClaim)
 	}
 	others := slices.DeleteFunc(p.next.Claims, func(c *journalpb.NameClaim) bool { return model.NodeID(c.Node).Role() == id.Role() })
 	p.next.Claims = append(others, &journalpb.NameClaim{Node: uint32(id), Ticket: request.Ticket})

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
 func TestOfTwoClaimsToANameOnlyTheFirstHolds(t *testing.T) {
@@ -32,6 +33,16 @@ func TestOfTwoClaimsToANameOnlyTheFirstHolds(t *testing.T) {
 	} {
 		if err := claim(step.first, step.last, step.ticket); (err == nil) != step.holds {
 			t.Errorf("step %d, %+v: %v", i, step, err)
+		}
+	}
+}
+
+func TestOneClaimCannotUseUpTheNames(t *testing.T) {
+	status := &reprisev1.GetClusterResponse{Names: &reprisev1.NodeNames{Last: []string{"worker-4"}}}
+	for last, granted := range map[string]bool{"worker-1004": true, "worker-16777215": false} {
+		claim := &reprisev1.ChangeTopologyRequest_Claim{Claim: &reprisev1.ClaimNames{First: "worker-5", Last: last, Ticket: 1}}
+		if _, _, err := Step(&journalpb.Topology{Version: 1}, status, &reprisev1.ChangeTopologyRequest{Change: claim}); err == nil != granted {
+			t.Errorf("a claim through %s gives %v", last, err)
 		}
 	}
 }

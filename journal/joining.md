@@ -33,7 +33,7 @@ The topology then had 42 KB, and one more call took 0.4 s. Those callers ran no 
 
 - A recovery or a restore that loses a joining or a renewal also loses that node, whose machine must join again with an empty folder.
 - A journal node that has never heard of a joined worker refuses it, so that worker cannot warn empty or outdated folders. A cluster that restarts before any worker has joined needs one with a certificate, which `init` always issues.
-- Whoever has a valid token can come back under a new name. Revoke it when you remove a machine that you distrust.
+- The token of a removed node [lets no more in](bugs/a-removed-machine-joined-again.md), unless that node joined before semantics 7. Revoke such a token when you remove a machine that you distrust.
 - A machine gets the settings of the journal node that let it in, once. Later changes are made in its own file. With an empty data folder, it knows only the journal nodes in that file.
 - A restore under a new authority admits none of the old cluster's joined nodes.
 

@@ -65,6 +65,9 @@ func (j *joins) Join(ctx context.Context, r *connect.Request[reprisev1.JoinReque
 		return nil, invalid("key has %d bytes; give the SHA-256 of the public key", len(r.Msg.Key))
 	}
 	joiner, token := &reshape.Joiner{Role: role, Key: r.Msg.Key}, access.AuthorOf(ctx).TokenId
+	if j.Rules().SpendsTokensOfRemovedNodes() {
+		joiner.Token = token
+	}
 	j.waiting.Store(joiner, token)
 	defer j.waiting.Delete(joiner)
 	// A round may have begun without this machine, or lose to another change.
@@ -78,6 +81,8 @@ func (j *joins) Join(ctx context.Context, r *connect.Request[reprisev1.JoinReque
 			return nil, refuse(connect.CodeFailedPrecondition, "that is the key of %s, which has been removed", id)
 		} else if id != 0 {
 			return respond(&reprisev1.JoinResponse{Node: id.String(), Settings: j.settings, Authorities: string(j.node.Credentials().Authorities())}, nil)
+		} else if removed := reshape.RemovedWith(topology, joiner.Token); removed != 0 {
+			return nil, refuse(connect.CodePermissionDenied, "%s had this token and has been removed, so it lets no more machines in; make another with `reprise token create`", removed)
 		}
 	}
 	return nil, ctx.Err()

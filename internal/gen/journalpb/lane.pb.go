@@ -229,7 +229,9 @@ type JoinedNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The SHA-256 of its public key, and during a renewal, of the next.
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The token that let it in. Since semantics 7.
+	TokenId       string `protobuf:"bytes,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *JoinedNode) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *JoinedNode) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
 }
 
 // Nodes that may fail together, in order.
@@ -2037,11 +2046,12 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\x05zones\x182 \x03(\v2\x18.reprise.journal.v1.ZoneR\x05zones\x12\x1f\n" +
 	"\vleader_zone\x183 \x01(\tR\n" +
 	"leaderZone\x126\n" +
-	"\x06joined\x18F \x03(\v2\x1e.reprise.journal.v1.JoinedNodeR\x06joinedJ\x04\b\x17\x10\x18\"4\n" +
+	"\x06joined\x18F \x03(\v2\x1e.reprise.journal.v1.JoinedNodeR\x06joinedJ\x04\b\x17\x10\x18\"O\n" +
 	"\n" +
 	"JoinedNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"0\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x19\n" +
+	"\btoken_id\x18\x03 \x01(\tR\atokenId\"0\n" +
 	"\x04Zone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"k\n" +

@@ -16,6 +16,8 @@ import (
 type Joiner struct {
 	Role model.Role
 	Key  []byte
+	// Token is the id of the one that it has shown, if that is to be kept.
+	Token string
 }
 
 func hasKey(node *journalpb.JoinedNode, key []byte) bool {
@@ -32,13 +34,23 @@ func JoinedAs(topology *journalpb.Topology, key []byte) model.NodeID {
 	return 0
 }
 
+// RemovedWith returns a removed node that had joined by a token, or 0. Its machine may still have that token.
+func RemovedWith(topology *journalpb.Topology, token string) model.NodeID {
+	for _, node := range topology.GetJoined() {
+		if token != "" && node.TokenId == token && slices.Contains(topology.Removed, node.Node) {
+			return model.NodeID(node.Node)
+		}
+	}
+	return 0
+}
+
 // Join returns the topology that gives each new key a name that was never used, or nil if no key is new. status must list the names.
 func Join(current *journalpb.Topology, status *reprisev1.GetClusterResponse, joiners []Joiner) *journalpb.Topology {
 	next, last := proto.CloneOf(current), LastNames(current, status)
 	for _, j := range joiners {
-		if JoinedAs(next, j.Key) == 0 {
+		if JoinedAs(next, j.Key) == 0 && RemovedWith(current, j.Token) == 0 {
 			last[j.Role] = model.NodeOf(j.Role, last[j.Role].Number()+1)
-			next.Joined = append(next.Joined, &journalpb.JoinedNode{Node: uint32(last[j.Role]), Keys: [][]byte{j.Key}})
+			next.Joined = append(next.Joined, &journalpb.JoinedNode{Node: uint32(last[j.Role]), Keys: [][]byte{j.Key}, TokenId: j.Token})
 		}
 	}
 	if next.Version++; len(next.Joined) == len(current.Joined) {

@@ -11,7 +11,7 @@ import (
 func TestEachKeyJoinsOnceUnderAnUnusedName(t *testing.T) {
 	current := &journalpb.Topology{Version: 1, Removed: []uint32{uint32(model.NodeOf(model.Worker, 7))}}
 	status := &reprisev1.GetClusterResponse{Names: &reprisev1.NodeNames{Last: []string{"worker-4"}}}
-	joiners := []Joiner{{model.Worker, []byte("a")}, {model.Runner, []byte("b")}, {model.Worker, []byte("a")}, {model.Worker, []byte("c")}}
+	joiners := []Joiner{{model.Worker, []byte("a"), ""}, {model.Runner, []byte("b"), ""}, {model.Worker, []byte("a"), ""}, {model.Worker, []byte("c"), ""}}
 	next := Join(current, status, joiners)
 	for key, want := range map[string]string{"a": "worker-8", "b": "runner-1", "c": "worker-9"} {
 		if got := JoinedAs(next, []byte(key)); got.String() != want {
@@ -28,7 +28,7 @@ func TestEachKeyJoinsOnceUnderAnUnusedName(t *testing.T) {
 }
 
 func TestARenewalNeverShutsAJoinedNodeOut(t *testing.T) {
-	topology := Join(&journalpb.Topology{}, nil, []Joiner{{model.Worker, []byte("a")}, {model.Worker, []byte("x")}})
+	topology := Join(&journalpb.Topology{}, nil, []Joiner{{model.Worker, []byte("a"), ""}, {model.Worker, []byte("x"), ""}})
 	for _, step := range []struct{ has, next, wanted, listed string }{
 		{"a", "x", "x", "a"}, // another node's key
 		{"a", "b", "z", "a"}, // a key that the node has not made
@@ -48,6 +48,17 @@ func TestARenewalNeverShutsAJoinedNodeOut(t *testing.T) {
 		}
 		if listed != step.listed {
 			t.Fatalf("after %+v, the keys are %q", step, listed)
+		}
+	}
+}
+
+func TestTheTokenOfARemovedNodeLetsNoMoreIn(t *testing.T) {
+	topology := Join(&journalpb.Topology{}, nil, []Joiner{{model.Worker, []byte("a"), "rack"}, {model.Worker, []byte("old"), ""}})
+	topology.Removed = []uint32{topology.Joined[0].Node, topology.Joined[1].Node}
+	next := Join(topology, nil, []Joiner{{model.Worker, []byte("b"), "rack"}, {model.Worker, []byte("c"), "other"}, {model.Worker, []byte("d"), ""}})
+	for key, joins := range map[string]bool{"b": false, "c": true, "d": true} {
+		if got := JoinedAs(next, []byte(key)); got != 0 != joins {
+			t.Errorf("%s has joined as %v", key, got)
 		}
 	}
 }

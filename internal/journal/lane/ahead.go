@@ -17,7 +17,7 @@ type anteroom struct {
 	env     actor.Env
 	log     *logbook.Log
 	writer  *logbook.Writer
-	admit   func(model.NodeID, *meshpb.Vouch)
+	admit   func(model.NodeID, *meshpb.Vouch, gate.Part)
 	timed   func(model.NodeID, time.Duration)
 	waiting []earlyVouch
 	// committed is the lane's as of the last flush.
@@ -27,6 +27,8 @@ type anteroom struct {
 type earlyVouch struct {
 	worker model.NodeID
 	*meshpb.Vouch
+	// part has yet to be admitted.
+	part gate.Part
 	came time.Duration
 }
 
@@ -34,33 +36,35 @@ type earlyVouch struct {
 func (a *anteroom) take(worker model.NodeID, m *meshpb.Vouch) {
 	switch {
 	case m.AheadIndex == 0:
-		a.admit(worker, m)
+		a.admit(worker, m, gate.Part{})
 	case m.AheadTerm != a.writer.Term:
 		if term, err := a.log.Store.Term(a.log.Lane, m.AheadIndex); err == nil && term == m.AheadTerm && m.AheadIndex <= a.log.Ledger.Index {
-			a.admit(worker, m)
+			a.admit(worker, m, gate.Part{})
 		}
 	case m.AheadIndex <= a.committed:
 		a.timed(worker, a.writer.TimeVouch(m.AheadIndex))
-		a.admit(worker, m)
+		a.admit(worker, m, gate.Part{})
 	case m.AheadIndex <= a.writer.Proposed():
 		a.timed(worker, a.writer.TimeVouch(m.AheadIndex))
-		a.waiting = append(a.waiting, earlyVouch{worker, a.admitInward(worker, m), a.env.Uptime()})
+		if rest, left := a.admitInward(worker, m); left {
+			a.waiting = append(a.waiting, earlyVouch{worker, m, rest, a.env.Uptime()})
+		}
 	}
 }
 
-// admitInward lets crossings to the same lane go on at once, and returns the rest. Their stamps
+// admitInward lets crossings to the same lane go on at once, and returns the rest, if any is left. Their stamps
 // follow their causes in this leader's log, and so cannot be committed without them.
-func (a *anteroom) admitInward(worker model.NodeID, m *meshpb.Vouch) *meshpb.Vouch {
-	own := uint32(a.log.Lane)
+func (a *anteroom) admitInward(worker model.NodeID, m *meshpb.Vouch) (rest gate.Part, left bool) {
+	inward, rest := gate.Split(a.log.Lane)
+	found, left := false, len(m.Commands) > 0
 	for run := range gate.Runs(m) {
-		if run.Channel == own {
-			inward := gate.Sift(m, func(channel uint32) bool { return channel == own })
-			inward.Commands = nil
-			a.admit(worker, inward)
-			return gate.Sift(m, func(channel uint32) bool { return channel != own })
-		}
+		found, left = found || inward.Has(run.Channel), left || rest.Has(run.Channel)
 	}
-	return m
+	if !found {
+		return gate.Part{}, true
+	}
+	a.admit(worker, m, inward)
+	return rest, left
 }
 
 func (a *anteroom) flush() {
@@ -71,7 +75,7 @@ func (a *anteroom) flush() {
 	a.waiting = slices.DeleteFunc(a.waiting, func(v earlyVouch) bool {
 		if v.AheadIndex <= a.committed {
 			stages.Hold.Took(a.env.Uptime() - v.came)
-			a.admit(v.worker, v.Vouch)
+			a.admit(v.worker, v.Vouch, v.part)
 		}
 		return v.AheadIndex <= a.committed
 	})

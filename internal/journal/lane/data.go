@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
 	"github.com/reprise-grid/reprise/internal/journal/lane/crew"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/reach"
 	"github.com/reprise-grid/reprise/internal/journal/lane/shortcut"
@@ -132,8 +133,8 @@ func (d *dataDuties) takeAccount(worker model.NodeID, m *meshpb.Account) {
 	}
 }
 
-func (d *dataDuties) takeVouch(worker model.NodeID, m *meshpb.Vouch) {
-	if refusal := d.outlet.take(worker, m); refusal != nil {
+func (d *dataDuties) takeVouch(worker model.NodeID, m *meshpb.Vouch, part gate.Part) {
+	if refusal := d.outlet.take(worker, m, part); refusal != nil {
 		d.answers.pass(worker, refusal)
 	}
 }

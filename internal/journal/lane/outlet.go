@@ -79,16 +79,16 @@ func (o *outlet) receive(from actor.Addr, msg any) {
 }
 
 // take keeps out a crossing that its lane would refuse, since all others to that lane would wait behind it. It then returns what to tell the copy.
-func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch) (refusal *meshpb.Passed) {
+func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch, part gate.Part) (refusal *meshpb.Passed) {
 	for run := range gate.Runs(m) {
-		if run.Channel == gate.Replies {
+		if run.Channel == gate.Replies || !part.Has(run.Channel) {
 			continue
 		}
 		if err := admission.CheckRun(o.lane, &run); err != nil {
 			return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", run.Cell, err)}
 		}
 	}
-	o.gate.Take(worker, m)
+	o.gate.TakePart(worker, m, part)
 	return nil
 }
 

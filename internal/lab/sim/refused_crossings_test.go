@@ -46,6 +46,11 @@ func crossingRuns(msg any) []gate.Run {
 }
 
 func keepRuns(m *meshpb.Vouch, keep func(channel uint32) bool) {
-	kept := gate.Sift(m, keep)
+	kept := new(meshpb.Vouch)
+	for run := range gate.Runs(m) {
+		if keep(run.Channel) {
+			run.AddTo(kept)
+		}
+	}
 	m.Runs, m.Bodies = kept.Runs, kept.Bodies
 }

@@ -92,20 +92,27 @@ func New(term uint64, delivered model.Epoch) *Gate {
 }
 
 // Take counts a worker's word. What it meant for another term counts only for commands.
-func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch) {
-	g.out.Commands = append(g.out.Commands, g.commands.Take(worker, m.Commands)...)
+func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch) { g.TakePart(worker, m, Part{}) }
+
+// TakePart counts only some of it.
+func (g *Gate) TakePart(worker model.NodeID, m *meshpb.Vouch, part Part) {
+	if !part.only {
+		g.out.Commands = append(g.out.Commands, g.commands.Take(worker, m.Commands)...)
+	}
 	if g.Cover(worker, m.Shard, m.Coverage) {
-		g.takeRuns(worker, m, Replies)
+		g.takeRuns(worker, m, part, Replies)
 	}
 }
 
 // TakeCrossings counts only those, which are the same in every term.
-func (g *Gate) TakeCrossings(worker model.NodeID, m *meshpb.Vouch) { g.takeRuns(worker, m, Replies-1) }
+func (g *Gate) TakeCrossings(worker model.NodeID, m *meshpb.Vouch) {
+	g.takeRuns(worker, m, Part{}, Replies-1)
+}
 
-func (g *Gate) takeRuns(worker model.NodeID, m *meshpb.Vouch, lastChannel uint32) {
+func (g *Gate) takeRuns(worker model.NodeID, m *meshpb.Vouch, part Part, lastChannel uint32) {
 	for run := range Runs(m) {
 		id := run.StreamID
-		if id.Cell.Shard() != int(m.Shard) || id.Channel > lastChannel {
+		if id.Cell.Shard() != int(m.Shard) || id.Channel > lastChannel || !part.Has(id.Channel) {
 			continue
 		}
 		s := g.streams[id]

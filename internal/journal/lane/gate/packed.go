@@ -22,7 +22,7 @@ type Run struct {
 	Bodies [][]byte
 }
 
-const markBytes = 8
+const markBytes, usualMarks = 8, 32
 
 // AddTo packs the run into a vouch, which then shares its bodies' bytes.
 func (r *Run) AddTo(m *meshpb.Vouch) {
@@ -37,7 +37,7 @@ func (r *Run) AddTo(m *meshpb.Vouch) {
 func Runs(m *meshpb.Vouch) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		var head [7]uint64
-		var marks []uint64
+		marks := make([]uint64, 0, usualMarks)
 		for packed, bodies := m.GetRuns(), m.GetBodies(); readWords(&packed, head[:]); {
 			outputs, whole := head[5], head[6]
 			if outputs > uint64(len(packed)/markBytes) || whole > uint64(len(bodies)) {
@@ -54,18 +54,23 @@ func Runs(m *meshpb.Vouch) iter.Seq[Run] {
 	}
 }
 
-// Sift returns a copy of a vouch that has only the runs of some channels.
-func Sift(m *meshpb.Vouch, keep func(channel uint32) bool) *meshpb.Vouch {
-	kept := &meshpb.Vouch{
-		Shard: m.Shard, Coverage: m.Coverage, Commands: m.Commands, AheadTerm: m.AheadTerm, AheadIndex: m.AheadIndex,
-		Runs: make([]byte, 0, len(m.Runs)), Bodies: make([][]byte, 0, len(m.Bodies)),
+// Part names some of a vouch's outputs, so that they can be counted apart without a copy. The zero value is all of them.
+type Part struct {
+	channel      uint32
+	only, except bool
+}
+
+// Split returns the part that is crossings to a lane, and the rest.
+func Split(lane model.LaneID) (to, rest Part) {
+	return Part{channel: uint32(lane), only: true}, Part{channel: uint32(lane), except: true}
+}
+
+// Has reports whether it includes a channel's runs.
+func (p Part) Has(channel uint32) bool {
+	if channel == p.channel {
+		return !p.except
 	}
-	for run := range Runs(m) {
-		if keep(run.Channel) {
-			run.AddTo(kept)
-		}
-	}
-	return kept
+	return !p.only
 }
 
 // Progress is how far a stream has come at the gate.

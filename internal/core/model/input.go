@@ -101,6 +101,12 @@ func (in *Input) BetweenParts() bool {
 // SetFollowed sets Followed in a packed crossing.
 func SetFollowed(packed []byte) { packed[0] |= followedBit }
 
+// Destination returns the Cell of a packed input, which must be well formed.
+func Destination(packed []byte) CellID {
+	cell, _ := binary.Uvarint(packed[1:])
+	return CellID(cell)
+}
+
 // Checksum is the hash in an arrival stamp.
 func Checksum(body []byte) uint64 { return xxhash.Sum64(body) }
 

@@ -38,7 +38,7 @@ func exchange(c *fedCopy, g *gate.Gate) (passed []model.Input) {
 			for worker := model.NodeID(1); worker <= 2; worker, run.Bodies = worker+1, nil {
 				one := &meshpb.Vouch{Shard: uint32(run.Cell.Shard()), Coverage: m.Coverage}
 				run.AddTo(one)
-				g.Take(worker, one)
+				_ = g.Take(worker, one, gate.Whole)
 			}
 		}
 	}

@@ -36,14 +36,14 @@ type earlyVouch struct {
 func (a *anteroom) take(worker model.NodeID, m *meshpb.Vouch) {
 	switch {
 	case m.AheadIndex == 0:
-		a.admit(worker, m, gate.Part{})
+		a.admit(worker, m, gate.Whole)
 	case m.AheadTerm != a.writer.Term:
 		if term, err := a.log.Store.Term(a.log.Lane, m.AheadIndex); err == nil && term == m.AheadTerm && m.AheadIndex <= a.log.Ledger.Index {
-			a.admit(worker, m, gate.Part{})
+			a.admit(worker, m, gate.Whole)
 		}
 	case m.AheadIndex <= a.committed:
 		a.timed(worker, a.writer.TimeVouch(m.AheadIndex))
-		a.admit(worker, m, gate.Part{})
+		a.admit(worker, m, gate.Whole)
 	case m.AheadIndex <= a.writer.Proposed():
 		a.timed(worker, a.writer.TimeVouch(m.AheadIndex))
 		if rest, left := a.admitInward(worker, m); left {
@@ -61,7 +61,7 @@ func (a *anteroom) admitInward(worker model.NodeID, m *meshpb.Vouch) (rest gate.
 		found, left = found || inward.Has(run.Channel), left || rest.Has(run.Channel)
 	}
 	if !found {
-		return gate.Part{}, true
+		return gate.Whole, true
 	}
 	a.admit(worker, m, inward)
 	return rest, left

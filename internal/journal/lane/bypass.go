@@ -5,7 +5,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -22,7 +21,6 @@ type bypasses struct {
 	actor.Env
 	lane   model.LaneID
 	router *producer.Router
-	desk   *admission.Desk
 	// silentSince holds the replicas that have been asked who leads, and have yet to answer.
 	silentSince map[actor.Addr]time.Duration
 	// used are the lanes to which an offer has taken a bypass since the last retry.
@@ -42,11 +40,6 @@ func (b *bypasses) Send(to actor.Addr, msg any) {
 			b.silentSince[to] = b.Uptime()
 		}
 	case *meshpb.Offer:
-		// A crossing to this very lane may rest on uncommitted entries, so it must never reach a later leader.
-		if to.Port == b.Self().Port {
-			b.desk.Receive(b.Self(), m)
-			return
-		}
 		if b.unreached(to) && b.bypass(to, m) {
 			return
 		}

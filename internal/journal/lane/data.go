@@ -70,7 +70,7 @@ func newDataDuties(l *Lane, offers actor.Env, writer *logbook.Writer) *dataDutie
 		desk: admission.New(offers, l.log, writer, nil, 0), verifier: verify.New(l.log, writer), entrance: shortcut.NewEntrance(l.log.Lane),
 	}
 	d.markers = newMarkerSources(l.log, writer, d.desk)
-	d.outlet = newOutlet(l.env, l.log.Lane, writer.Term, l.log.Topology, l.log.Ledger, d.desk)
+	d.outlet = newOutlet(l.env, l.log, writer, d.desk)
 	d.crew = crew.New(l.log, writer, l.links, &l.workers, d.verifier.Shards)
 	d.anteroom = anteroom{env: l.env, log: l.log, writer: writer, admit: d.takeVouch, timed: d.crew.Placement.NoteOutputs}
 	// The term keeps an answer to an earlier leadership from matching.
@@ -196,7 +196,7 @@ func (d *dataDuties) Flush() (wakeAt time.Duration) {
 	d.markers.rest(resting)
 	d.log.Raft.SetResting(resting)
 	d.anteroom.flush()
-	d.entrance.Flush(d.desk.AdmitCrossing)
+	d.entrance.Flush(d.desk.AdmitCrossings)
 	d.outlet.flush()
 	wakeAt = d.answers.flush(d.outlet.gate, &d.crew.Placement.Workers)
 	if now := d.progress(); now.busy != d.reported.busy {

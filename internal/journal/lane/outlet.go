@@ -1,12 +1,12 @@
 package lane
 
 import (
-	"fmt"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
-	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
 	"github.com/reprise-grid/reprise/internal/journal/lane/crew"
@@ -21,7 +21,7 @@ import (
 
 const sweepTicks = int(time.Second / logbook.TickEvery)
 
-// outlet does the I/O of a leader's gate: it offers crossings to their lanes, its own included, sends commands to their agents, and gives replies to the node's relay.
+// outlet does the I/O of a leader's gate: it stamps crossings to its own lane, offers the others to theirs, sends commands to their agents, and gives replies to the node's relay.
 type outlet struct {
 	env       actor.Env
 	lane      model.LaneID
@@ -30,6 +30,12 @@ type outlet struct {
 	bypasses  *bypasses
 	crossings *producer.Producer
 	shortcuts shortcut.Planner
+	// inward are the crossings to this lane that it has yet to take, after so many that it has. They may rest on
+	// uncommitted entries, so they must never reach a later leader.
+	inward   [][]byte
+	admitted uint64
+	writer   *logbook.Writer
+	desk     *admission.Desk
 	// books are the lane's, whose first epoch is the one after founded.
 	books   *ledger.Ledger
 	founded model.Epoch
@@ -42,14 +48,16 @@ type outlet struct {
 // placed holds the workers that run each shard.
 type placed = [model.ShardsPerLane][]model.NodeID
 
-func newOutlet(env actor.Env, lane model.LaneID, term uint64, topology *journalpb.Topology, books *ledger.Ledger, desk *admission.Desk) *outlet {
+func newOutlet(env actor.Env, log *logbook.Log, writer *logbook.Writer, desk *admission.Desk) *outlet {
+	lane, term, topology, books := log.Lane, writer.Term, log.Topology, log.Ledger
 	delivered := books.Delivered
 	if !rules.Of(books.Seal).AnswersForReplies() {
 		delivered = books.Verified // The release that wrote this log kept no count, and owed nothing for verified epochs.
 	}
-	o := &outlet{env: env, lane: lane, term: term, gate: gate.New(term, delivered), books: books, lacks: delivered}
+	o := &outlet{env: env, lane: lane, term: term, gate: gate.New(term, delivered), books: books, lacks: delivered, writer: writer, desk: desk}
+	o.gate.Check = o.check
 	o.founded = model.Epoch(topology.Lanes[lane].AfterEpoch)
-	o.bypasses = &bypasses{Env: env, lane: lane, desk: desk, silentSince: map[actor.Addr]time.Duration{}}
+	o.bypasses = &bypasses{Env: env, lane: lane, silentSince: map[actor.Addr]time.Duration{}}
 	o.crossings = producer.New(o.bypasses, topology)
 	o.bypasses.router = o.crossings.Router
 	// Those who ask hear of each later leader unasked.
@@ -78,17 +86,18 @@ func (o *outlet) receive(from actor.Addr, msg any) {
 	}
 }
 
-// take keeps out a crossing that its lane would refuse, since all others to that lane would wait behind it. It then returns what to tell the copy.
-func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch, part gate.Part) (refusal *meshpb.Passed) {
-	for run := range gate.Runs(m) {
-		if run.Channel == gate.Replies || !part.Has(run.Channel) {
-			continue
-		}
-		if err := admission.CheckRun(o.lane, &run); err != nil {
-			return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: fmt.Sprintf("the journal refused a message of %v: %v", run.Cell, err)}
-		}
+func (o *outlet) check(of gate.StreamID, number uint64, packed []byte) error {
+	if of.Cell.Lane() != o.lane {
+		return errors.New("a crossing is not from this lane")
 	}
-	o.gate.TakePart(worker, m, part)
+	return admission.CheckCrossing(of, number, packed)
+}
+
+// take returns what to tell a copy whose crossing is refused.
+func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch, part gate.Part) (refusal *meshpb.Passed) {
+	if err := o.gate.Take(worker, m, part); err != nil {
+		return &meshpb.Passed{Shard: m.Shard, Term: o.term, Refusal: err.Error()}
+	}
 	return nil
 }
 
@@ -96,10 +105,19 @@ func (o *outlet) take(worker model.NodeID, m *meshpb.Vouch, part gate.Part) (ref
 func (o *outlet) flush() {
 	passed := o.gate.Drain()
 	for _, packed := range passed.Crossings {
+		if model.Destination(packed).Lane() == o.lane {
+			o.inward = append(o.inward, packed)
+			continue
+		}
 		for in := range model.Inputs(packed) {
 			o.crossings.Add(in)
 			o.shortcuts.Count(in.Cell.Lane())
 		}
+	}
+	if n := o.desk.AdmitCrossings(o.inward); n > 0 {
+		count := o.admitted + uint64(n)
+		o.inward, o.admitted = slices.Delete(o.inward, 0, n), count
+		o.writer.OnCommit(func() { o.gate.Stamped(o.lane, count) })
 	}
 	o.crossings.Flush()
 	if replies.SendCommands(o.env, passed.Commands); len(passed.Replies) > 0 {

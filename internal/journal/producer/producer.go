@@ -207,11 +207,6 @@ func (p *Producer) close(s *stream) {
 	s.open = make([]byte, 0, min(len(s.open)*5/4, offerBytes))
 }
 
-// leaves reports whether a stream goes to a data lane, other than one that this actor leads.
-func (p *Producer) leaves(lane model.LaneID) bool {
-	return lane != model.ControlLane && p.env.Self().Port != actor.LanePort(lane)
-}
-
 // due reports whether the open offer has waited long enough for company.
 func (p *Producer) due(s *stream) bool {
 	if len(s.offers) >= maxOffers {
@@ -228,7 +223,7 @@ func (p *Producer) due(s *stream) bool {
 func (p *Producer) send(lane model.LaneID, s *stream) {
 	if len(s.open) > 0 && p.due(s) {
 		now := p.env.Uptime()
-		if s.spacing.Note(now, s.gap); p.leaves(lane) {
+		if s.spacing.Note(now, s.gap); lane != model.ControlLane {
 			stages.Offer.Took(now - s.openedAt)
 		}
 		p.close(s)
@@ -303,7 +298,7 @@ func (p *Producer) answered(lane model.LaneID, s *stream, reply *meshpb.OfferRep
 		if o.request != nil {
 			o.request.Repeated, o.request.RoutesLate = reply.Repeated, reply.RoutesLate
 			stages.Request.Took(s.progressAt - o.closedAt)
-		} else if p.env.Self().Node.Role() == model.Journal && p.leaves(lane) {
+		} else if p.env.Self().Node.Role() == model.Journal && lane != model.ControlLane {
 			stages.Crossing.Took(s.progressAt - o.closedAt)
 		}
 		s.repeatable += 2 * len(o.msg.Inputs)

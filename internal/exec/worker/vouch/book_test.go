@@ -112,7 +112,7 @@ func (t *trial) turnOfCopy(i int) {
 		_ = proto.Unmarshal(packed, m)
 	}
 	t.mail = append(t.mail, func() {
-		if t.gate.Take(model.NodeID(i+1), m); i == 0 && t.plant != nil {
+		if _ = t.gate.Take(model.NodeID(i+1), m, gate.Whole); i == 0 && t.plant != nil {
 			t.plant(t, m)
 		}
 	})
@@ -214,7 +214,7 @@ func TestEveryOutputTakesEffectUnchangedThroughLossesElectionsRestartsAndFlipped
 
 func TestPlantedBugsAreNoticed(t *testing.T) {
 	for name, plant := range map[string]func(*trial, *meshpb.Vouch){
-		"one worker counts twice":                    func(t *trial, m *meshpb.Vouch) { t.gate.Take(9, m) },
+		"one worker counts twice":                    func(t *trial, m *meshpb.Vouch) { _ = t.gate.Take(9, m, gate.Whole) },
 		"replies count as delivered once they pass":  func(t *trial, _ *meshpb.Vouch) { t.confirmed = t.gate.Covered() },
 		"a copy forgets its marks with their stamps": func(t *trial, _ *meshpb.Vouch) { t.copies[0].Forget(t.copies[0].stamped, 0) },
 	} {
@@ -261,7 +261,7 @@ func TestRepliesBeyondThePurseWaitOnTheDiskAndReachEachLeader(t *testing.T) {
 				if err := b.Runs(now, false, func(run *gate.Run) { run.AddTo(m) }); err != nil {
 					t.Fatal(err)
 				}
-				leader.Take(model.NodeID(i+1), m)
+				_ = leader.Take(model.NodeID(i+1), m, gate.Whole)
 			}
 			got = append(got, slices.Concat(leader.Drain().Replies...)...)
 			if answer := leader.Answer(cell.Shard()); answer != nil {
@@ -299,7 +299,7 @@ func TestRepliesWithNoRoomAnywhereStopTheCellsUntilTheyPass(t *testing.T) {
 			if err := b.Runs(time.Second, false, func(run *gate.Run) { run.AddTo(m) }); err != nil {
 				t.Fatal(err)
 			}
-			leader.Take(model.NodeID(i+1), m)
+			_ = leader.Take(model.NodeID(i+1), m, gate.Whole)
 		}
 		return leader
 	}

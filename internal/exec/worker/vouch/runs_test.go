@@ -44,7 +44,7 @@ func TestAGateThatIsShortOfRoomKeepsItsLaneBusy(t *testing.T) {
 					_, _ = b.Review(now, 0)
 					_ = b.Runs(now, worker == 2, func(run *gate.Run) { run.AddTo(m) })
 					sent += len(m.Bodies)
-					g.Take(model.NodeID(worker+1), m)
+					_ = g.Take(model.NodeID(worker+1), m, gate.Whole)
 				}
 			}
 			offered = append(offered, g.Drain().Crossings...)

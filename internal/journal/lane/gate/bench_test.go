@@ -19,7 +19,7 @@ func BenchmarkARunOfCrossings(b *testing.B) {
 		m.Runs, m.Bodies = m.Runs[:0], m.Bodies[:0]
 		run.AddTo(m)
 		for worker := range 3 {
-			g.Take(model.NodeOf(model.Worker, 1+worker), m)
+			_ = g.Take(model.NodeOf(model.Worker, 1+worker), m, Whole)
 		}
 		if passed := g.Drain(); len(passed.Crossings) != each {
 			b.Fatalf("%d passed", len(passed.Crossings))

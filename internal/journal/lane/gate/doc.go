@@ -4,7 +4,7 @@
 // The package has no clock and does no I/O. A lane's leader keeps one Gate for its term, and must:
 //
 //  1. Give it only vouches whose causes are committed. Crossings to the same lane may come sooner, if only this term's log can stamp them.
-//  2. Offer the crossings that Drain returns to their lanes, in order, and call Stamped as those save them.
+//  2. Bring the crossings that Drain returns to their lanes, in order, and call Stamped as those save them.
 //  3. Send the commands to their agents, and give the replies to its relay, with Covered and what Abandon has given up.
 //  4. Send each Answer to the shard's copies, and journal the epoch that the relay calls delivered.
 //

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -25,13 +26,13 @@ const (
 // Mark stands for a body. Workers may be faulty but are not hostile, so it need not resist forgery.
 func Mark(body []byte) uint64 { return xxhash.Sum64(body) }
 
-// Seconded returns the highest number that two of some workers have reached, or 0. It reorders them.
+// Seconded returns the highest number that two of some workers have reached, or 0.
 func Seconded[N ~uint64](said []N) N {
-	if len(said) < 2 {
-		return 0
+	var first, second N
+	for _, n := range said {
+		first, second = max(first, n), max(second, min(first, n))
 	}
-	slices.Sort(said)
-	return said[len(said)-2]
+	return second
 }
 
 // StreamID names outputs that are numbered from 1, and pass in that order.
@@ -42,14 +43,20 @@ type StreamID struct {
 
 // Gate matches the outputs of one lane's copies, for one term.
 type Gate struct {
+	// Check, if set, returns why a crossing's lane would refuse it. The gate asks only about a body that it is about to keep.
+	Check func(of StreamID, number uint64, body []byte) error
+
 	term     uint64
 	streams  map[StreamID]*stream
 	commands Commands
 	shards   [model.ShardsPerLane]shard
-	ways     map[model.LaneID]*way
+	// ways are by channel.
+	ways [Replies + 1]*way
 	// waitingBytes are those of the bodies in streams.
 	waitingBytes int
 	out          Effects
+	// drained is how many crossings last passed together.
+	drained int
 }
 
 type shard struct {
@@ -84,32 +91,30 @@ type Effects struct {
 
 // New returns the gate of a term that begins with the lane's replies delivered through an epoch.
 func New(term uint64, delivered model.Epoch) *Gate {
-	g := &Gate{term: term, streams: map[StreamID]*stream{}, ways: map[model.LaneID]*way{}}
+	g := &Gate{term: term, streams: map[StreamID]*stream{}}
 	for i := range g.shards {
 		g.shards[i].delivery.covered = delivered
 	}
 	return g
 }
 
-// Take counts a worker's word. What it meant for another term counts only for commands.
-func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch) { g.TakePart(worker, m, Part{}) }
-
-// TakePart counts only some of it.
-func (g *Gate) TakePart(worker model.NodeID, m *meshpb.Vouch, part Part) {
+// Take counts a worker's word. What it meant for another term counts only for commands. It stops at a crossing that fails the Check.
+func (g *Gate) Take(worker model.NodeID, m *meshpb.Vouch, part Part) error {
 	if !part.only {
 		g.out.Commands = append(g.out.Commands, g.commands.Take(worker, m.Commands)...)
 	}
-	if g.Cover(worker, m.Shard, m.Coverage) {
-		g.takeRuns(worker, m, part, Replies)
+	if !g.Cover(worker, m.Shard, m.Coverage) {
+		return nil
 	}
+	return g.takeRuns(worker, m, part, Replies)
 }
 
 // TakeCrossings counts only those, which are the same in every term.
 func (g *Gate) TakeCrossings(worker model.NodeID, m *meshpb.Vouch) {
-	g.takeRuns(worker, m, Part{}, Replies-1)
+	_ = g.takeRuns(worker, m, Whole, Replies-1) // The copy's own leader tells it of a fault.
 }
 
-func (g *Gate) takeRuns(worker model.NodeID, m *meshpb.Vouch, part Part, lastChannel uint32) {
+func (g *Gate) takeRuns(worker model.NodeID, m *meshpb.Vouch, part Part, lastChannel uint32) error {
 	for run := range Runs(m) {
 		id := run.StreamID
 		if id.Cell.Shard() != int(m.Shard) || id.Channel > lastChannel || !part.Has(id.Channel) {
@@ -125,26 +130,36 @@ func (g *Gate) takeRuns(worker model.NodeID, m *meshpb.Vouch, part Part, lastCha
 			g.waitingBytes -= s.raiseFloor(worker, run.Floor)
 		}
 		s.epoch, s.idle = max(s.epoch, run.Epoch), false
-		g.count(worker, s, &run)
+		if err := g.count(worker, s, &run); err != nil {
+			return fmt.Errorf("the journal refused a message of %v: %w", id.Cell, err)
+		}
 	}
+	return nil
 }
 
-func (g *Gate) count(worker model.NodeID, s *stream, run *Run) {
+func (g *Gate) count(worker model.NodeID, s *stream, run *Run) error {
 	g.advance(s)
 	for i, mark := range run.Marks {
 		number, v := run.First+uint64(i), vote{worker: worker, mark: mark}
 		if number <= s.passed {
 			continue
 		}
-		if i < len(run.Bodies) {
-			v.mark, v.body = Mark(run.Bodies[i]), run.Bodies[i]
-		}
+		// A second body for one mark would be dropped, so it is not even read. The mark counts as a terse copy's does.
 		b := s.ballot(number)
+		if i < len(run.Bodies) && !b.votes.haveBody(mark) {
+			if v.body = run.Bodies[i]; g.Check != nil && s.Channel != Replies {
+				if err := g.Check(s.StreamID, number, v.body); err != nil {
+					return err
+				}
+			}
+			v.mark = Mark(v.body)
+		}
 		g.waitingBytes += b.cast(v)
-		if g.advance(s); number > s.passed && g.waitingBytes > maxWaitingBytes && v.body != nil {
+		if g.advance(s); number > s.passed && g.waitingBytes > maxWaitingBytes && i < len(run.Bodies) {
 			g.waitingBytes -= b.dropBodies()
 		}
 	}
+	return nil
 }
 
 // advance passes all that it can of a stream.
@@ -155,7 +170,7 @@ func (g *Gate) advance(s *stream) {
 		if !agreed {
 			return
 		}
-		if w := g.ways[model.LaneID(s.Channel)]; w != nil && w.bytes >= maxUnstampedBytes {
+		if w := g.ways[s.Channel]; w != nil && w.bytes >= maxUnstampedBytes {
 			s.blocked, w.blocked = true, append(w.blocked, s)
 		}
 		if s.blocked || body == nil {
@@ -170,19 +185,23 @@ func (g *Gate) advance(s *stream) {
 }
 
 func (g *Gate) passCrossing(s *stream, body []byte) {
-	lane := model.LaneID(s.Channel)
-	if g.ways[lane] == nil {
-		g.ways[lane] = new(way)
+	if g.ways[s.Channel] == nil {
+		g.ways[s.Channel] = new(way)
 	}
-	w, sent := g.ways[lane], sentCrossing{s, s.passed, crossingBytes + len(body)}
+	w, sent := g.ways[s.Channel], sentCrossing{s, s.passed, crossingBytes + len(body)}
 	w.unstamped, w.bytes = append(w.unstamped, sent), w.bytes+sent.bytes
+	if g.out.Crossings == nil {
+		g.out.Crossings = make([][]byte, 0, g.drained)
+	}
 	g.out.Crossings = append(g.out.Crossings, body)
 }
 
 // Drain returns what has passed since the last call.
 func (g *Gate) Drain() Effects {
 	out := g.out
-	g.out = Effects{}
+	if g.out = (Effects{}); len(out.Crossings) > 0 {
+		g.drained = len(out.Crossings)
+	}
 	return out
 }
 
@@ -192,12 +211,12 @@ func (g *Gate) Stamped(lane model.LaneID, count uint64) {
 	if w == nil {
 		return
 	}
-	for ; w.stamped < count; w.stamped++ {
-		sent := w.unstamped[0]
-		w.unstamped, w.bytes = w.unstamped[1:], w.bytes-sent.bytes
-		sent.of.stamped = max(sent.of.stamped, sent.number)
+	n := int(max(count, w.stamped) - w.stamped)
+	for _, sent := range w.unstamped[:n] {
+		w.bytes, sent.of.stamped = w.bytes-sent.bytes, max(sent.of.stamped, sent.number)
 		g.announce(sent.of)
 	}
+	w.unstamped, w.stamped = dropFirst(w.unstamped, n), w.stamped+uint64(n)
 	for len(w.blocked) > 0 && w.bytes < maxUnstampedBytes {
 		s := w.blocked[0]
 		s.blocked, w.blocked = false, w.blocked[1:]

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -44,7 +45,7 @@ func tell(g *Gate, words ...word) Effects {
 	for _, w := range words {
 		m := &meshpb.Vouch{Shard: uint32(cell.Shard()), Coverage: &meshpb.Coverage{Term: term}}
 		w.run.AddTo(m)
-		g.Take(w.worker, m)
+		_ = g.Take(w.worker, m, Whole)
 	}
 	return g.Drain()
 }
@@ -183,5 +184,36 @@ func TestAVouchThatIsCutShortYieldsOnlyWholeRuns(t *testing.T) {
 				t.Errorf("%d bytes and %d bodies give %d runs", size, bodies, n)
 			}
 		}
+	}
+}
+
+func TestOneBodyOfEachCrossingIsCheckedAndNoneThatFailsPasses(t *testing.T) {
+	g, checked := New(term, 0), ""
+	g.Check = func(_ StreamID, _ uint64, body []byte) error {
+		if checked += string(body); string(body) == "x" {
+			return errors.New("malformed")
+		}
+		return nil
+	}
+	passed := tell(g, word{1, runOf(1, "a", "b")}, word{2, runOf(1, "a", "b", "x")}, word{3, runOf(1, "a", "b", "x")}, word{1, terse(runOf(3, "x"))})
+	if got := fmt.Sprintf("%s", passed.Crossings); got != "[a b]" || checked != "abxx" {
+		t.Errorf("%s passed, after checks of %s", got, checked)
+	}
+}
+
+func TestThePartsOfAVouchCountApart(t *testing.T) {
+	m := &meshpb.Vouch{Shard: uint32(cell.Shard()), Coverage: &meshpb.Coverage{Term: term}}
+	runOf(1, "inward").AddTo(m)
+	with(runOf(1, "outward"), func(r *Run) { r.Channel = 2 }).AddTo(m)
+	with(runOf(1, "reply"), func(r *Run) { r.Channel = Replies }).AddTo(m)
+	g := New(term, 0)
+	take := func(part Part) string {
+		_, _ = g.Take(1, m, part), g.Take(2, m, part)
+		passed := g.Drain()
+		return fmt.Sprintf("%s %s", passed.Crossings, passed.Replies)
+	}
+	inward, rest := Split(1)
+	if first, then := take(inward), take(rest); first != "[inward] []" || then != "[outward] [reply]" {
+		t.Errorf("first %s passed, and then %s", first, then)
 	}
 }

@@ -54,11 +54,14 @@ func Runs(m *meshpb.Vouch) iter.Seq[Run] {
 	}
 }
 
-// Part names some of a vouch's outputs, so that they can be counted apart without a copy. The zero value is all of them.
+// Part names some of a vouch's outputs, so that they can be counted apart without a copy.
 type Part struct {
 	channel      uint32
 	only, except bool
 }
+
+// Whole is all of them.
+var Whole Part
 
 // Split returns the part that is crossings to a lane, and the rest.
 func Split(lane model.LaneID) (to, rest Part) {

@@ -49,7 +49,13 @@ type floor struct {
 
 // raiseFloor skips what two workers say is done. It returns the bytes that it frees, as skipTo and drop do.
 func (s *stream) raiseFloor(worker model.NodeID, number uint64) (freed int) {
-	s.floors = append(slices.DeleteFunc(s.floors, func(f floor) bool { return f.worker == worker }), floor{worker, number})
+	at := slices.IndexFunc(s.floors, func(f floor) bool { return f.worker == worker })
+	if at < 0 {
+		at, s.floors = len(s.floors), append(s.floors, floor{worker: worker})
+	}
+	if s.floors[at].number = number; number <= s.stamped || s.Channel == Replies && number <= s.passed {
+		return 0
+	}
 	said := make([]uint64, 0, usualCopies)
 	for _, f := range s.floors {
 		said = append(said, f.number)
@@ -73,12 +79,17 @@ func (s *stream) drop(n int) (freed int) {
 			b.nextSpare, s.spare, s.spares = s.spare, b, s.spares+1
 		}
 	}
-	if n == 1 && len(s.ballots) == 1 { // Most streams have one output at a time.
-		s.ballots = s.ballots[:0]
-	} else {
-		s.ballots = s.ballots[n:]
-	}
+	s.ballots = dropFirst(s.ballots, n)
 	return freed
+}
+
+// dropFirst keeps a queue's array, unless that would move many more items than it drops.
+func dropFirst[T any](queue []T, n int) []T {
+	const worthMoving = 16
+	if len(queue)-n > worthMoving*n {
+		return queue[n:]
+	}
+	return slices.Delete(queue, 0, n)
 }
 
 func (s *stream) find(number uint64) (int, bool) {
@@ -145,7 +156,7 @@ type vote struct {
 // cast replaces the worker's earlier vote, and returns by how many bytes the ballot has grown. It keeps equal bodies once.
 func (b *ballot) cast(v vote) (grown int) {
 	at := slices.IndexFunc(b.votes, func(earlier vote) bool { return earlier.worker == v.worker })
-	if slices.ContainsFunc(b.votes, func(other vote) bool { return other.mark == v.mark && other.body != nil }) {
+	if v.body != nil && b.votes.haveBody(v.mark) {
 		v.body = nil
 	}
 	if at < 0 {
@@ -166,6 +177,15 @@ func (b *ballot) dropBodies() (freed int) {
 	}
 	b.room[0].body, b.room[1].body = nil, nil // The votes may have outgrown it.
 	return freed
+}
+
+func (all votes) haveBody(mark uint64) bool {
+	for i := range all {
+		if all[i].mark == mark && all[i].body != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // outcome reports whether two workers have the same mark. If either has brought the body, it returns that.

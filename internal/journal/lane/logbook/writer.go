@@ -65,7 +65,9 @@ type proposal struct {
 type Answer struct {
 	To      actor.Addr
 	Message proto.Message
-	index   uint64
+	// then is called in its place, if it is set.
+	then  func()
+	index uint64
 }
 
 // NewWriter begins a term that serves under those semantics. Answers leave through env.
@@ -124,9 +126,6 @@ func (w *Writer) Late() bool { return w.pace.commits.Late(w.env.Uptime()) }
 
 // OfferGap counts a node among the lane's producers, and returns how far apart its offers should be.
 func (w *Writer) OfferGap(of actor.Addr) time.Duration {
-	if of == w.env.Self() {
-		return time.Nanosecond // The lane's own crossings take no packet.
-	}
 	w.pace.offered(of.Node)
 	return w.pace.offerGap()
 }
@@ -245,15 +244,30 @@ func (w *Writer) Propose() {
 
 // AnswerOnCommit sends msg once everything admitted so far is committed.
 func (w *Writer) AnswerOnCommit(to actor.Addr, msg proto.Message) {
-	switch {
-	case len(w.entry) > 0:
-		w.answers = append(w.answers, Answer{To: to, Message: msg})
-		w.unproposed++
-	case w.proposed > w.log.Ledger.Index:
-		w.answers = append(w.answers, Answer{to, msg, w.proposed})
-	default:
+	if !w.await(Answer{To: to, Message: msg}) {
 		w.env.Send(to, msg)
 	}
+}
+
+// OnCommit calls then at that moment, unless the term ends first.
+func (w *Writer) OnCommit(then func()) {
+	if !w.await(Answer{then: then}) {
+		then()
+	}
+}
+
+// await returns false if there is nothing to wait for.
+func (w *Writer) await(a Answer) bool {
+	switch {
+	case len(w.entry) > 0:
+		w.unproposed++
+	case w.proposed > w.log.Ledger.Index:
+		a.index = w.proposed
+	default:
+		return false
+	}
+	w.answers = append(w.answers, a)
+	return true
 }
 
 // Committed takes the index of each entry of the term that commits.
@@ -266,7 +280,9 @@ func (w *Writer) Committed(index uint64) {
 	}
 	n := 0
 	for ; n < len(w.answers)-w.unproposed && w.answers[n].index <= index; n++ {
-		if a := w.answers[n]; a.To.Node.Role() == model.Journal {
+		if a := w.answers[n]; a.then != nil {
+			a.then()
+		} else if a.To.Node.Role() == model.Journal {
 			w.env.Send(a.To, a.Message) // a client is waiting
 		} else {
 			w.env.SendWithin(answerWithin, a.To, a.Message)

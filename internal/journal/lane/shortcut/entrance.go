@@ -45,7 +45,9 @@ type earlyVouch struct {
 
 // NewEntrance returns that of a lane.
 func NewEntrance(lane model.LaneID) *Entrance {
-	return &Entrance{lane: lane, gate: gate.New(0, 0), sources: map[model.LaneID]*source{}}
+	e := &Entrance{lane: lane, gate: gate.New(0, 0), sources: map[model.LaneID]*source{}}
+	e.gate.Check = admission.CheckCrossing
+	return e
 }
 
 func (e *Entrance) source(lane model.LaneID) *source {
@@ -74,7 +76,7 @@ func (e *Entrance) Take(worker model.NodeID, m *meshpb.ShortcutVouches) {
 // wellFormed leaves it to the copy's own leader to tell it of a fault.
 func (e *Entrance) wellFormed(from model.LaneID, m *meshpb.Vouch) bool {
 	for run := range gate.Runs(m) {
-		if run.Channel != uint32(e.lane) || run.Cell.Lane() != from || admission.CheckRun(from, &run) != nil {
+		if run.Channel != uint32(e.lane) || run.Cell.Lane() != from {
 			return false
 		}
 	}
@@ -108,13 +110,9 @@ func (s *source) drop(goes func(*earlyVouch) bool) {
 }
 
 // Flush gives the lane what has passed, until it cannot take one yet. That one's offer comes in any case, so none waits for good.
-func (e *Entrance) Flush(admit func(packed []byte) bool) {
+func (e *Entrance) Flush(admit func(crossings [][]byte) int) {
 	e.passed = append(e.passed, e.gate.Drain().Crossings...)
-	n := 0
-	for n < len(e.passed) && admit(e.passed[n]) {
-		n++
-	}
-	if n > 0 {
+	if n := admit(e.passed); n > 0 {
 		e.passed, e.left = slices.Delete(e.passed, 0, n), e.left+uint64(n)
 		e.gate.Stamped(e.lane, e.left)
 	}

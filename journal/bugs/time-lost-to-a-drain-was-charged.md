@@ -8,13 +8,14 @@ A sweep of 3 s was charged 10 s, because it had waited for news between two rows
 **Cause.** Only a handover reported a drain's idle time, and only for windows that were still open. A lapse took a device with a running command for busy. The queue counted a window from its start to its end.
 
 **Fix.** Whenever a drain's wait ends without a handover, the agent reports how long the window's next command has waited. A command notes for how long it was not allowed to start work, and the lapse reports that.
-Since semantics 7 the queue does not count what an open window is known to have lost. The grid notes those stretches even where no quota pays, and joins adjacent ones.
+
+**The queue's count is not fixed.** Subtracting a granted window's refunded stretches from its use cleared the case, but broke containment in the simulator's seed 8: without one fault, a job outside its scope changed. Whether a window is still granted, and some of its refunds, depend on faults, and the queue's order must not. It needs a count of its own that is blind.
 
 | Rejected | Why |
 |---|---|
 | Let the other devices work until the long command ends | Each could begin another long one, so a drain might never end. |
 | Refund every idle window during a drain | A job with no command waiting has lost nothing, and should not be in a fault's scope. |
 
-**Tests.** `TestTimeThatADeviceIdlesForADrainWhichIsCalledOffIsReported`, `TestAWindowThatEndsDuringADrainHasLostWhatItsCommandWaited`, `TestTimeThatARunningCommandWaitsForNewsIsReported`, `grid/testdata/lost_use.txt`.
+**Tests.** `TestTimeThatADeviceIdlesForADrainWhichIsCalledOffIsReported`, `TestAWindowThatEndsDuringADrainHasLostWhatItsCommandWaited`, `TestTimeThatARunningCommandWaitsForNewsIsReported`.
 
-**Cost.** Each such window raises a fault of its own. A loss that is reported after its window has ended is refunded, but stays use.
+**Cost.** Each such window raises a fault of its own.

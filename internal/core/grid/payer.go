@@ -27,7 +27,7 @@ func (g *Grid) refundOnce(j *job, p *payment, lost spans.Span, most int64, refun
 	due, joined := lost.Length(), lost
 	var others []spans.Span
 	for _, old := range p.refunded {
-		if old.Overlaps(lost) || old.End == lost.Start && g.Rules().CountsNoLostTimeAsUse() { // A long wait is refunded by the second.
+		if old.Overlaps(lost) {
 			due, joined = due-old.Within(lost).Length(), spans.Span{Start: min(joined.Start, old.Start), End: max(joined.End, old.End)}
 		} else {
 			others = append(others, old)

@@ -194,13 +194,7 @@ func (g *Grid) countUse(r *reservation) {
 	if r.kept || r.waits && r.kind != turn || !g.Rules().QueuesFairly() {
 		return
 	}
-	past := r.Within(spans.Span{End: g.now()})
-	j, used := r.part.job, past.Length()
-	if r.status == granted && g.Rules().CountsNoLostTimeAsUse() { // What a revoked window gets back is not blind.
-		for _, lost := range r.refunded {
-			used -= lost.Within(past).Length()
-		}
-	}
+	j, used := r.part.job, r.Within(spans.Span{End: g.now()}).Length()
 	if r.kind == turn {
 		g.order.EndTurn(g.payingUser(r), r.Start, r.Length(), max(used, leastTurn))
 	} else if used > 0 {

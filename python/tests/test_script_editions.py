@@ -195,6 +195,11 @@ def test_a_jobs_time_is_kept_before_the_switch(grid):
     check_that_time_is_kept(grid)
 
 
+def finalize(grid):
+    """It is refused until the runner, which must be up, has been heard from."""
+    eventually(lambda: subprocess.run([grid.binary, "cluster", "finalize"], env=grid.environment).returncode == 0)
+
+
 def test_a_job_goes_back_to_the_fifth_releases_runner_until_the_switch(grid, binary, fifth_release, command):
     ending = "import time\nif time.time() < reprise.now(): reprise.save('begun', 1), time.sleep(600)"
     _, report = command(binary, "submit", "main.py", "--await-runner", ending=ending)
@@ -208,14 +213,14 @@ def test_a_job_goes_back_to_the_fifth_releases_runner_until_the_switch(grid, bin
     assert "status False" in printed(grid.operator, job.id)
 
     with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
-        finalize = [binary, "cluster", "finalize"]  # It is refused until the runner has been heard from.
-        eventually(lambda: subprocess.run(finalize, env=grid.environment, capture_output=True).returncode == 0)
+        finalize(grid)
         _, report = command(binary, "submit", "main.py", "--await-runner", ending="")
         assert "status True" in printed(grid.operator, report["job"])
 
 
 def test_a_jobs_time_is_kept_after_it_with_an_agent_of_the_fifth_release(grid, binary, fifth_release):
-    eventually(lambda: not subprocess.run([binary, "cluster", "finalize"], env=grid.environment).returncode)
+    with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
+        finalize(grid)
     grid.binary = fifth_release
     with grid.killed("agent-2"):
         pass

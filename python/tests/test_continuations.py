@@ -184,6 +184,13 @@ def test_a_continuation_names_each_file_that_may_get_lines_twice(client, scripts
     assert "rows.csv may get lines twice" in warning and "first 4 bytes" in warning and "twice" not in first.stderr
 
 
+@pytest.mark.known_bug("the row is there twice")
+def test_a_continuation_adds_no_row_twice(client, scripts, go_on):
+    first = scripts.run("import sys\nfor n in range(int(sys.argv[1])): print(n, file=open('rows', 'a'))", "--", 1)
+    printed(client, go_on(first.job, "--", 2).id)
+    assert (scripts.folder / "rows").read_text() == "0\n1\n", "the row is there twice"
+
+
 def test_a_borrowed_window_whose_time_has_passed_starts_now(client, scripts, go_on):
     # The continuation borrows the time that the job has read.
     # One that is taken, or late on a busy machine, is not the subject.

@@ -393,6 +393,13 @@ def test_what_a_script_only_left_on_its_runner_is_not_shared(grid, submit, tmp_p
     assert [each.name for each in (tmp_path / "out").iterdir()] == ["fit"]
 
 
+@pytest.mark.known_bug("the file is listed")
+def test_nor_are_the_names_of_those_files(grid, submit):
+    job = submit("open('a.cfg', 'w').write('secret')", client=researcher(grid, "ada"), readable_by=["li"])
+    job.result(PATIENCE_S)
+    assert "a.cfg" not in researcher(grid, "li").job(job.id).outputs, "the file is listed"
+
+
 def test_a_script_is_shared_as_it_is_submitted(submit):
     status = submit("", shared_with=["noor"], readable_by=["ada", "li"], group="fits", on_fault="abort").wait(
         PATIENCE_S

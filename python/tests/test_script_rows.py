@@ -78,3 +78,13 @@ def test_anothers_rows_stay_and_removed_ones_come_again(scripts, where):
         scripts.resume(job)
         table.write_text(table.read_text() + "hers\n")
         assert (scripts.resume(job).state, table.read_text()) == ("succeeded", "0\n1\n2\n3\nhers\n4\n")
+
+
+@pytest.mark.known_bug("rows are lost")
+def test_a_script_that_skips_finished_work_loses_no_row_that_is_like_an_old_one(scripts):
+    source = (
+        "for n in range(4):\n"
+        "    if not (done := notes / f'done-{n}').exists(): add('ok'), done.touch(), n == 1 and crash()"
+    )
+    scripts.to_the_end(ROUNDS.format(table=str(table := scripts.notes / "rows")) + source)
+    assert table.read_text() == "ok\n" * 4, "rows are lost"

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A recovery or a restore forgets the change, unless the archive has its notice.
@@ -47,4 +50,16 @@ func TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived(t *testing.T) {
 		_, unarchived, err := c.operator.AmendAndTell(ctx, unshare)
 		return !unarchived && err == nil
 	})
+}
+
+// A warning does not keep the change.
+func TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived(t *testing.T) {
+	knownbug.Fails(t, "it succeeds, though no archive has word of it")
+	broken := filepath.Join(t.TempDir(), "archive")
+	must(0, os.WriteFile(broken, nil, 0o600))
+	c, ctx := startClusterWith(t, nil, nil, func(c *testCluster) { c.archive = broken }), t.Context()
+	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{SharedWith: []string{"bob"}}})).Id
+	if _, err := c.operator.Amend(ctx, &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}}); err == nil {
+		t.Error("it succeeds, though no archive has word of it")
+	}
 }

@@ -158,6 +158,25 @@ func TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment(t *testing.T) {
 	})
 }
 
+// Each claim is too small to be a burst.
+func TestNorDoFilesThatComeAFewAtATime(t *testing.T) {
+	knownbug.Fails(t, "they hold up the lane's archive")
+	var took time.Duration
+	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
+		const few = leastBurst - 1
+		began := time.Now()
+		for round := range maxListed / 4 / few {
+			c.must(c.keepEmpty(alice, round, few))
+		}
+		end := time.Now()
+		c.must(c.nodes[0].secure(c.Context(), segmentOf(began, end)))
+		took = time.Since(end)
+	})
+	if took > 5*time.Second {
+		t.Errorf("they hold up the lane's archive for %v", took)
+	}
+}
+
 func TestABurstWaitsLittleForAnArchiveThatIsQuickOrDown(t *testing.T) {
 	besideDistantArchive(t, time.Millisecond, func(c *cluster, objects *store.Memory) {
 		round := 0

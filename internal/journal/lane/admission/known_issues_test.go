@@ -38,3 +38,28 @@ func TestAnOwnerWithSeveralRequestsGetsTurnsAmongThoseWithOne(t *testing.T) {
 		t.Errorf("ada has had %d turns, and each of the others %d", turns, each)
 	}
 }
+
+// No wait is reckoned for an owner who has nothing waiting yet, however many others are ahead.
+func TestASingleRequestThatWillGetNoTurnIsRefusedAtOnce(t *testing.T) {
+	knownbug.Fails(t, "refusals came after over a second")
+	const owners = 4000
+	r := newRig(model.ControlLane, time.Millisecond)
+	var open [owners]uint64
+	late, refused := 0, 0
+	for range 10 * time.Second / step {
+		for i, id := range open {
+			if r.refusals[id] != nil && r.offered[id] > holdFor { // By then the line has proved slow.
+				if refused++; r.env.Clock-r.offered[id] > time.Second {
+					late++
+				}
+			}
+			if id == 0 || r.admitted(id) || r.refusals[id] != nil {
+				open[i] = r.submit(1, fmt.Sprint("student-", i), fmt.Sprint(r.lastID))
+			}
+		}
+		r.seal(0)
+	}
+	if 10*late > refused {
+		t.Errorf("%d of %d refusals came after over a second", late, refused)
+	}
+}

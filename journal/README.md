@@ -158,6 +158,7 @@ from, and *early trials* are the measurements behind it.
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
 | [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |
 | [calls-with-other-effects](calls-with-other-effects.md) | A step's files in other folders, and changes that may be somebody else's |
+| [lines-in-other-folders](lines-in-other-folders.md) | Adding each line once to a file that a resume cannot copy |
 | [kept-files](kept-files.md) | What a runner keeps of a script's folder, and how a status learns what the record lacks |
 | [editions](editions.md) | How a script that an earlier release began still resumes and reruns |
 | [saved-forms](saved-forms.md) | Giving back tuples, arrays and keys from a file of plain JSON |
@@ -207,6 +208,7 @@ from, and *early trials* are the measurements behind it.
 | [worker-cores](worker-cores.md) | The twin's batches, the collector's goal, and why overload spread |
 | [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |
 | [bursts-of-submissions](bursts-of-submissions.md) | Where thousands of submissions at once waited, and where they still do |
+| [jobs-give-way](jobs-give-way.md) | Slowing a burst of starts and ends while routes are late |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |
 | [one-beat](one-beat.md) | One rule for batching, couriers, and what made five replicas slow at ten times the load |
 | [at-the-limits](at-the-limits.md) | The Go client under a flood of submissions, and what stands in the way of each target for overload |

@@ -304,3 +304,33 @@ No fixture of a released semantics has changed. Those of semantics 6 are new, an
 | Two tests that are new since then were cut back with their fixes | **Looser than at first**; the bugs are open | An archived ledger still grows in a stall if its lane sends crossings, and a step's lost file in another folder is not made again. Each has a marked test. |
 
 The other changes add tests, remove marks or follow a new name. `TestScriptsThatWriteFilesResumeAcrossTheFifthRelease` has no twin for 00ee13eb.
+
+
+## Since fe9885a1
+
+A second reader (a model), who wrote none of them, read every change to an existing test or check, and to the benchmark's generator and proxies. No fixture has changed.
+
+| Test or check | Verdict | Why |
+|---|---|---|
+| The marked test of an unshare that is not archived became a test of its warning | Looser. **Restored** | A warning does not keep the change. Both tests stand. |
+| A simulated restore may name an earlier hash than the archive's last, if it says that it goes on unverified | The old was wrong, and the new is as strict | That hash must lead to the last one, and the restored inputs must give the last one again, which nothing demanded before. |
+| The new test of backups judges a stalled lane only up to its stall | As strict for what is promised | That lane takes no input in the stall. The sound lanes keep the manual's 10 s. |
+| The marked test of a burst of small files retries, and judges every segment | Stricter | The 5 s are the same, and the acknowledged files must be named. Claims that are too small for a burst have a marked test of their own. |
+| Two tests that lose an input pass `Partial` | As strict | One now also demands the refusal without it. |
+| A stall's segments 3 and 18 are compared, not 1 and 18 | As strict | The first two now hold digests, and would have widened the bound. |
+| A replica with a whole tail reports no lag, not 0 | The old was wrong | Its 0 hid the other replicas' lag. |
+| The choice to go on unverified is tested apart from the fit | As strict | Both stalls get the same answers. |
+| The marked test of inputs' sizes lost its row for a request | As strict for memory, and otherwise **looser** | A request still decodes to fifty times its size. It is now charged for that first, in six encodings, and refused past 96 MiB. |
+| The marked test of a late `Share` names a revision, or has waited through a pause | **Looser**; that rest is open | A late copy without a revision, at a node that was never paused, cannot be told from a new request. |
+| A flood of submissions takes turns, and no longer stops its connection | As strict | The bound on what reaches the handler is the same, and a cancellation must pass. The stop has its own test, for refusals. |
+| The marked test of results before an outage moved from the kit to the agent | As strict for the order, but **narrower** | Its driver is scripted, so no test passes a kit's results and an outage through both. |
+| The marked test of a standby lets a follower answer after 2 s | **Looser in time**; the old was wrong | A follower may be behind, so the leader answers first. It must now say nothing of a live holder. |
+| A refused list is never given again, where it was divided | As strict for repeats, and **looser** for sound circuits | They fail with the list. That has a marked test. |
+| An error of no known kind that lasts for 10 s forgets a crashed job, where it took an hour | **Looser**; that rest is open | An outage must now show by its class or HTTP status. |
+| The test of a link appends in binary mode | As strict | Text no longer stops, and must come once. |
+| The marked test of rows in another folder has a program append | As strict | Its old script is among those that must pass. |
+| Two services that could not outlive a failed call now must; a likely start counts an express request; the check of tails also deletes one | Stricter | |
+| The test of an agent of the fifth release starts the runner | As strict | `finalize` waits for that runner, so the test had passed only after another. |
+| The benchmark has 12 of 32 threads while it offers its load, collects at up to 1 GiB, and passes untouched traffic on in a few threads | As strict | The load, the faults, the checks and the clock from which a route is timed are the same. But it disturbs the nodes less, so **part of any gain against an earlier build's own benchmark is not the nodes'**. |
+
+The other changes add tests, remove marks or follow a new name.

@@ -20,16 +20,16 @@ func CheckCrossing(of gate.StreamID, number uint64, packed []byte) error {
 
 // AdmitCrossings takes checked ones that come without an offer, as far as an offer of them would be taken now. It returns how many the lane then has.
 func (d *Desk) AdmitCrossings(crossings [][]byte) (n int) {
-	if len(crossings) == 0 || d.writer.Epoch <= d.log.AfterEpoch() || !d.admitting() || !d.log.Raft.Writable() || d.writer.Swamped() {
+	if len(crossings) == 0 || d.writer.Epoch <= d.log.AfterEpoch() || !d.admitting() || d.writer.Swamped() {
 		return 0
 	}
 	var in model.Input
-	for busy := false; n < len(crossings); n++ {
+	for busy, full := false, !d.log.Raft.Writable(); n < len(crossings); n++ {
 		_, _ = in.Read(crossings[n])
 		verdict := d.writer.Streams.Judge(&in)
 		if verdict == ledger.Duplicate {
 			continue
-		} else if verdict != ledger.Next || in.Epoch > d.writer.Epoch {
+		} else if verdict != ledger.Next || in.Epoch > d.writer.Epoch || full && !d.mayUseReserve(crossings[n]) {
 			break
 		}
 		if d.exceedsRation(&in, verdict); !busy { // That only counts a crossing.

@@ -46,3 +46,21 @@ func TestAHeapIsCollectedInTurnOnlyIfItWouldSoonBeFull(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyHeapIsCollectedWhileABurstStillHasRoom(t *testing.T) {
+	p := pacer{node: model.NodeOf(model.Journal, 1), goal: 700 * mib, last: heapState{live: 200 * mib}}
+	heap, now, looks := p.last.live, time.Duration(0), 0
+	for wait, watched := p.untilRunway(heap, now); wait > 0 && watched; wait, watched = p.untilRunway(heap, now) {
+		heap, now, looks = heap+uint64(wait.Seconds()*800*mib), now+wait, looks+1
+	}
+	if left := (int64(p.goal) - int64(heap)) / mib; left < 80 || left > 100 || looks > 10 {
+		t.Errorf("it is collected with %d MiB left, after %d looks", left, looks)
+	}
+	if _, watched := p.untilRunway(heap, time.Minute); watched {
+		t.Error("an idle node watches its heap")
+	}
+	p.node = 0
+	if _, watched := p.untilRunway(heap, now); watched {
+		t.Error("a replay collects early")
+	}
+}

@@ -1,6 +1,8 @@
 package gridhost
 
 import (
+	"time"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -13,13 +15,18 @@ type save struct {
 	*grid.Saving
 	pieces []stored.Bytes
 	hash   *xxhash.Digest
+	began  time.Duration
 }
+
+// All hosts and all workers save at once, and would take the routes' cores. So a host rests for restsPerStep times as long as each step took.
+// It stops that after restsFor, so that a large grid is still saved before the next checkpoint.
+const restsPerStep, restsFor = 3, time.Second
 
 func (h *Host) beginSave() {
 	for h.save != nil {
 		h.saveStep()
 	}
-	h.save = &save{Saving: h.grid.BeginSave(), hash: xxhash.New()}
+	h.save = &save{Saving: h.grid.BeginSave(), hash: xxhash.New(), began: h.env.Uptime()}
 	h.env.After(0, h.save)
 }
 
@@ -28,9 +35,13 @@ func (h *Host) continueSave(s *save) {
 	if s != h.save || !h.subscriber.Restored() {
 		return
 	}
-	if h.saveStep(); h.save != nil {
-		h.env.After(0, s)
+	began, rest := h.env.Uptime(), time.Duration(0)
+	if h.saveStep(); h.save == nil {
+		return
+	} else if began-s.began < restsFor {
+		rest = restsPerStep * (h.env.Uptime() - began)
 	}
+	h.env.After(rest, s)
 }
 
 func (h *Host) saveStep() {

@@ -44,3 +44,30 @@ func TestAHostThatCatchesUpKeepsNoCheckpointInItsTimers(t *testing.T) {
 		}
 	}
 }
+
+// slowEnv takes a millisecond between two readings of its clock.
+type slowEnv struct {
+	*actortest.Env
+	rest time.Duration
+}
+
+func (e *slowEnv) Uptime() time.Duration {
+	e.Clock += time.Millisecond
+	return e.Clock
+}
+
+func (e *slowEnv) After(rest time.Duration, _ any) { e.rest = rest }
+
+func TestAHostRestsBetweenTheStepsOfACheckpointButNotForLong(t *testing.T) {
+	replica := actor.Addr{Node: model.NodeOf(model.Journal, 1), Port: actor.LanePort(model.ControlLane)}
+	for age, want := range map[time.Duration]time.Duration{0: restsPerStep * time.Millisecond, restsFor: 0} {
+		env := &slowEnv{Env: actortest.NewEnv(actor.Addr{Node: replica.Node, Port: actor.PortGrid})}
+		h := New(env, nil, new(history.Changes), false)
+		h.Receive(replica, &meshpb.FoundCheckpoint{Session: h.subscriber.Session()})
+		h.beginSave()
+		env.Clock, env.rest = env.Clock+age, -1
+		if h.continueSave(h.save); env.rest != want {
+			t.Errorf("%v into a checkpoint, it rests for %v", age, env.rest)
+		}
+	}
+}

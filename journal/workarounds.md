@@ -32,9 +32,9 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | If most journal nodes' clocks are ahead at a start, [they are believed](limits.md#clocks-that-are-ahead-at-a-start), though all other machines' are right. | Check the clocks before a start. | `TestWorkersClocksKeepAStartFromBelievingClocksThatAreAhead` |
 | If a power cut sets the clocks back for over 30 s, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | `TestClocksThatAPowerCutHasSetBackLetNoWindowRunLate` |
 | A resume can see other state than an unbroken run: a library's settings that a skipped step made, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one), a step's file in another folder that is gone, files' times in a new folder, scratch files on a runner that do not match a step's saved result, or without bubblewrap, a file whose full path another program knows by itself. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did`, `test_a_resume_has_a_steps_file_that_is_gone_from_another_folder` |
-| A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | |
+| A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | `TestARepositoryThatLeavesTheFolderGoesWithItsCheckout` |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | |
-| Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). A wait that is refunded [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue. | Ask an operator for more quota. | |
+| Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). A wait that is refunded [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue. | Ask an operator for more quota. | `TestAWaitThatIsRefundedCountsAsNoUse` |
 | A continuation gets borrowed outcomes at once, so its processes can meet in another order. That of a corrected script stops borrowing where the old one caught an error from a session's block, and measures the rest again. | Submit it as a new job. | |
 | A search finds an heir of over 256 faults by any fault. A place in the queue counts requests that wait for quota. A restored job can read both held and expired. `reprise cluster` has no problem for some idle devices. | | |
 | In very rare cases, damage in [a checkpoint of the first three releases](limits.md#a-checkpoint-of-the-first-three-releases) goes unnoticed, [an id names two jobs](limits.md#one-id-in-two-restores), or a call [gets another job's reply](bugs/a-call-got-another-jobs-reply.md). | Replay the grid while the old history is kept. | |

@@ -17,7 +17,7 @@ const (
 	// In each period the rate is multiplied by one of these. It rises by firstRise until it first has to fall.
 	lineFall, lineRise, firstRise = 0.75, 1.07, 1.2
 	// However late the foreground is, the rate is leastRate, and enough for all who wait to enter within longestLine.
-	leastRate, longestLine = 2000, 3 * time.Second
+	leastRate, longestLine = 2000, 2 * time.Second
 )
 
 // Line spreads a burst of calls over as much time as the cluster needs to do them beside its foreground. Owners take turns.

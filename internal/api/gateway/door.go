@@ -116,8 +116,8 @@ type allowance struct {
 	// starts is the control leader's last word on the researcher's submissions.
 	starts  ruling
 	pending pending
-	// submitting has the turns of submissions that come alone.
-	submitting *semaphore.Weighted
+	// submitting has the turns of submissions that come alone, and seats those that wait for one.
+	submitting, seats *semaphore.Weighted
 	// refusedUntil is when the last request of messages that was refused could be sent again.
 	refusedUntil time.Time
 	share        *share
@@ -138,7 +138,10 @@ func (d *door) allowanceOf(caller access.Caller) *allowance { return d.allowance
 func (d *door) allowanceNamed(user string) *allowance {
 	a, ok := d.allowances.Get(user)
 	if !ok {
-		a = &allowance{early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns(), submitting: semaphore.NewWeighted(mostPending)}
+		a = &allowance{
+			early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns(),
+			submitting: semaphore.NewWeighted(mostPending), seats: semaphore.NewWeighted(seats),
+		}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
 		}

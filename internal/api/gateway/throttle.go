@@ -9,17 +9,21 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/api/reprisev1/reprisev1connect"
 )
 
 // To read a request and refuse it, or join it to the one that it repeats, costs half as much as a job. A caller who repeats blindly can ask for
 // any number of those. So a researcher's submissions take turns, which last until they are answered, or if refused until their time to retry.
-// Those that wait hold up nothing else. Any other refused request is pending until its time to retry. While a researcher has too many pending,
-// the connections that brought them are not read, and the flood backs up in its sender. Calls in a batch do not count.
+// Thousands may wait, and hold up nothing else. Any more are pending, as is any other refused request until its time to retry.
+// While a researcher has too many pending, the connections that brought them are not read, and the flood backs up in its sender.
+// Calls in a batch do not count.
 
 const (
 	mostPending = 256
+	// A submission waits on one of these seats for each seatBytes, so that a flood leaves its sender's other calls most of their share.
+	seats, seatBytes = 4096, 4 << 10
 	// With half as many pending, one read brings only a few dozen requests.
 	throttledRead = 2 << 10
 )
@@ -112,11 +116,29 @@ func restAfter(err error) time.Duration {
 func countRefusal(ctx context.Context, err error) {
 	if rest := restAfter(err); rest > 0 {
 		if c, user := soleUser(ctx); user != nil {
-			user.pending.add(1)
-			c.throttle.pending.Store(&user.pending)
-			time.AfterFunc(rest, func() { user.pending.add(-1) })
+			time.AfterFunc(rest, c.countPending(user))
 		}
 	}
+}
+
+// countPending counts a request until done is called.
+func (c *connection) countPending(user *allowance) (done func()) {
+	user.pending.add(1)
+	c.throttle.pending.Store(&user.pending)
+	return func() { user.pending.add(-1) }
+}
+
+// awaitTurn takes one of a user's turns to submit.
+func (c *connection) awaitTurn(ctx context.Context, user *allowance, submission proto.Message) error {
+	if user.submitting.TryAcquire(1) {
+		return nil
+	}
+	if taken := int64(1 + proto.Size(submission)/seatBytes); user.seats.TryAcquire(taken) {
+		defer user.seats.Release(taken)
+	} else {
+		defer c.countPending(user)()
+	}
+	return user.submitting.Acquire(ctx, 1)
 }
 
 // throttled is for the calls that come alone.
@@ -124,8 +146,8 @@ func throttled(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (_ connect.AnyResponse, err error) {
 		if req.Spec().Procedure != reprisev1connect.RepriseServiceSubmitProcedure {
 			defer func() { countRefusal(ctx, err) }()
-		} else if _, user := soleUser(ctx); user != nil {
-			if err := user.submitting.Acquire(ctx, 1); err != nil {
+		} else if c, user := soleUser(ctx); user != nil {
+			if err := c.awaitTurn(ctx, user, req.Any().(proto.Message)); err != nil {
 				return nil, public(ctx, err)
 			}
 			defer func() {

@@ -134,3 +134,30 @@ func TestAConnectionIsNotReadWhileManyOfItsRefusalsArePending(t *testing.T) {
 		time.Sleep(longestHint)
 	})
 }
+
+func TestSubmissionsBeyondTheSeatsBackUpInTheirSender(t *testing.T) {
+	for size, seated := range map[int]int{10: seats, 15 * seatBytes: seats / 16} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &connection{all: &connections{door: newDoor()}}
+			c.throttle.usedBy("ada")
+			ctx, answer := context.WithValue(t.Context(), connectionKey{}, c), make(chan struct{})
+			_, user := soleUser(ctx)
+			for range mostPending + seated + 7 {
+				go func() {
+					if err := c.awaitTurn(ctx, user, &reprisev1.SubmitRequest{Source: string(make([]byte, size))}); err != nil {
+						t.Error(err)
+					}
+					<-answer
+					user.submitting.Release(1)
+				}()
+			}
+			if synctest.Wait(); user.pending.await() != 7 {
+				t.Errorf("of submissions of %d bytes, %d are pending", size, user.pending.await())
+			}
+			close(answer)
+			if synctest.Wait(); user.pending.await() != 0 || !user.seats.TryAcquire(seats) {
+				t.Error("some still count after their answers")
+			}
+		})
+	}
+}

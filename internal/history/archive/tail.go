@@ -205,7 +205,7 @@ func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, extent []uin
 		return err
 	}
 	return fmt.Errorf("archive %s %w: it has lane %d only through epoch %d, and the hashes through %d; the lane stalled, and its tail was deleted or has not been archived, "+
-		"so a restore may give up what came later", a.location, ErrPartial, lane, reached, hashed)
+		"so a restore may give up what came later; to replay the rest, add --through with an earlier epoch", a.location, ErrPartial, lane, reached, hashed)
 }
 
 // newChecksum is index.Checksum for a stream.

@@ -93,7 +93,7 @@ func (s *source) checkKeepsInputs(ctx context.Context, g *GivenUp, overhangs []*
 		err := s.eachArchived(ctx, plan, kept, math.MaxUint64, func(_ uint64, entry []byte) error {
 			for in := range model.Inputs(entry) {
 				if in.Kind == model.KindClient || in.Kind == model.KindResults || in.Kind == model.KindControl {
-					return fmt.Errorf("archive %s %w. %s. If a replica of the stalled lane is left, start it, so that it archives its last entries. "+
+					return fmt.Errorf("archive %s %w. %s. If a replica of that lane is left, start it, so that it archives its last entries. "+
 						"To give up the later acknowledged inputs, add --partial", s.Archive().Location(), archive.ErrPartial, g.cause())
 				}
 			}
@@ -118,5 +118,5 @@ func (g *GivenUp) cause() string {
 	for _, end := range g.Lanes {
 		ends = append(ends, fmt.Sprintf("lane %d through %s", end.Lane, end.Time.Format(time.RFC3339)))
 	}
-	return fmt.Sprintf("The archive has %s, which rests on entries of a stalled lane that never reached it", strings.Join(ends, ", and "))
+	return fmt.Sprintf("The archive has %s, which rests on entries of another lane that never reached it, since that lane had stalled or its archiving was behind", strings.Join(ends, ", and "))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/stored"
@@ -20,6 +21,8 @@ const (
 	staleTicks = 20
 	// After silentTicks, another replica is asked for the pack.
 	silentTicks = 3
+	// A copy waits up to comingWithin for a checkpoint that is on its way.
+	comingWithin = 2 * time.Second
 )
 
 // Spiller is a Machine whose checkpoints need not fit in memory.
@@ -178,6 +181,9 @@ func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
 	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
 		return
+	}
+	if f.Coming && f.env.Uptime() < f.beganAt+comingWithin {
+		return // The next Tick asks again.
 	}
 	f.setbacks.tried = max(f.setbacks.tried, model.Epoch(m.Checkpoint.GetEpoch()))
 	if f.setbacks.rejects(m.Checkpoint) {

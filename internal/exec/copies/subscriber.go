@@ -65,9 +65,9 @@ type Subscriber struct {
 	deciding bool
 	// News is what the replica last said about the lane's present.
 	News News
-	// Troubles are for the machine to set, as is Hurried while another copy waits for its checkpoint.
-	Troubles Troubles
-	Hurried  bool
+	// Troubles are for the machine to set, as is Hurried while another copy waits for its checkpoint, and Coming while the others store one for it.
+	Troubles        Troubles
+	Hurried, Coming bool
 
 	reporter reporter
 	uploads  uploads

@@ -139,3 +139,23 @@ func TestACopyFarBehindLoadsALaterCheckpointOnlyIfThatIsSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyWaitsForACheckpointThatIsComingButNotForLong(t *testing.T) {
+	for comesAt, want := range map[time.Duration]time.Duration{0: 0, 3 * TickEvery: 3 * TickEvery, time.Hour: comingWithin} {
+		f, env := started()
+		began := env.Clock
+		for f.Begin(); env.Clock < began+time.Minute; f.Tick() {
+			f.Coming = env.Clock-began < comesAt
+			for _, asked := range actortest.Take[*meshpb.FindCheckpoint](env) {
+				f.Receive(replica, &meshpb.FoundCheckpoint{Session: asked.Session})
+			}
+			if f.Restored() {
+				break
+			}
+			env.Clock += TickEvery
+		}
+		if got := env.Clock - began; got != want {
+			t.Errorf("with a checkpoint that comes after %v, the copy began after %v", comesAt, got)
+		}
+	}
+}

@@ -28,9 +28,9 @@ const (
 
 // orders tell a copy its part, and are sent again when they change.
 type orders struct {
-	leader, replica          model.NodeID
-	term                     uint64
-	uploader, terse, hurried bool
+	leader, replica                  model.NodeID
+	term                             uint64
+	uploader, terse, hurried, coming bool
 }
 
 type (
@@ -73,7 +73,7 @@ func newShardCopy(env actor.Env, lane model.LaneID, index int, o orders, placed 
 ) *shardCopy {
 	c := &shardCopy{env: env, lane: lane, shard: index, orders: o, placed: placed, programs: programs, telemetry: writer, loadSince: env.Uptime()}
 	c.subscriber = copies.New(env, lane, index, window, o.replica, c, c.toLeader)
-	c.subscriber.Hurried = o.hurried
+	c.subscriber.Hurried, c.subscriber.Coming = o.hurried, o.coming
 	c.startGoverning(means)
 	actor.OnBeat(env, copies.TickEvery, copyTick{})
 	return c

@@ -346,7 +346,7 @@ func (m *Manager) place(lane *servedLane, shard int, a *meshpb.Assignment) {
 		}
 		return
 	}
-	next := orders{leader: lane.tapped.leader, term: lane.term, replica: lane.tapped.replica, uploader: a.Keeper, terse: a.Terse, hurried: a.Hurried}
+	next := orders{leader: lane.tapped.leader, term: lane.term, replica: lane.tapped.replica, uploader: a.Keeper, terse: a.Terse, hurried: a.Hurried, coming: a.Coming}
 	switch {
 	case slices.Contains(m.closing, addr.Port):
 		return // the next hello is answered with the same assignment

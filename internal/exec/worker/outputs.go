@@ -54,7 +54,7 @@ func (c *shardCopy) Output(out *meshpb.Output) {
 // follow takes the manager's orders. A new leader's gate knows nothing, and the last one's relay may have died with commands in hand.
 func (c *shardCopy) follow(next orders) {
 	elected := next.term != c.orders.term
-	c.orders, c.subscriber.Hurried = next, next.hurried
+	c.orders, c.subscriber.Hurried, c.subscriber.Coming = next, next.hurried, next.coming
 	if c.subscriber.SetReplica(next.replica); elected && c.subscriber.Restored() {
 		c.outputs.book.SetTerm(next.term)
 		c.tellManager()

@@ -1360,7 +1360,9 @@ type Assignment struct {
 	// Two other copies send the gate their bodies, so this one sends only marks.
 	Terse bool `protobuf:"varint,6,opt,name=terse,proto3" json:"terse,omitempty"`
 	// Another copy has far to catch up, and waits for the checkpoint.
-	Hurried       bool `protobuf:"varint,60,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	Hurried bool `protobuf:"varint,60,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	// Two copies are current, and their checkpoint is on its way. One that has no state yet does better to wait for that.
+	Coming        bool `protobuf:"varint,61,opt,name=coming,proto3" json:"coming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1421,13 @@ func (x *Assignment) GetTerse() bool {
 func (x *Assignment) GetHurried() bool {
 	if x != nil {
 		return x.Hurried
+	}
+	return false
+}
+
+func (x *Assignment) GetComing() bool {
+	if x != nil {
+		return x.Coming
 	}
 	return false
 }
@@ -1974,13 +1983,14 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\vaccount_gap\x18\n" +
 	" \x01(\x03R\n" +
 	"accountGap\x12\x15\n" +
-	"\x05whole\x18\xd4\x02 \x01(\bR\x05whole\"j\n" +
+	"\x05whole\x18\xd4\x02 \x01(\bR\x05whole\"\x82\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x03 \x01(\bR\x06keeper\x12\x14\n" +
 	"\x05terse\x18\x06 \x01(\bR\x05terse\x12\x18\n" +
-	"\ahurried\x18< \x01(\bR\ahurried\"\x88\x01\n" +
+	"\ahurried\x18< \x01(\bR\ahurried\x12\x16\n" +
+	"\x06coming\x18= \x01(\bR\x06coming\"\x88\x01\n" +
 	"\fWatchMarkers\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +

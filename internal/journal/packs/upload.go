@@ -23,7 +23,7 @@ const (
 	// worker runs dozens, so each pack leaves at a random moment of its turn, and few share the link.
 	sendRate = 256 << 10
 	// Both rates are haste times as high while a copy waits for the checkpoint.
-	haste = 16
+	haste = 32
 	// The time between checkpoints counts as at most longestPeriod.
 	longestPeriod = 30 * time.Second
 	// headsInFlight are asked for at a time. Those that have not come within headsWait are done without.

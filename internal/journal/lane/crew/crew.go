@@ -61,6 +61,8 @@ type Crew struct {
 	feeders  feeders
 	// straggled counts the ticks in a row for which each shard has had stragglers.
 	straggled [model.ShardsPerLane]int
+	// coming says that a new copy should wait for the checkpoint that is being stored.
+	coming [model.ShardsPerLane]bool
 }
 
 type copyID struct {
@@ -186,7 +188,7 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 		c.settle(shard)
 		// Any two copies include one that sends bodies. The keeper has other work, so it is the one that is spared.
 		reply.Shards = append(reply.Shards, &meshpb.Assignment{
-			Shard: uint32(shard), Keeper: at == 0, Terse: at == 0 && len(workers) > 2, Hurried: c.shorthanded(shard),
+			Shard: uint32(shard), Keeper: at == 0, Terse: at == 0 && len(workers) > 2, Hurried: c.shorthanded(shard), Coming: c.coming[shard],
 		})
 	}
 	c.env.Send(from, reply)

@@ -234,6 +234,9 @@ func (s *Shard) weight() int { return baseMillicores + s.Millicores }
 
 func (s *Shard) idle() bool { return s.Millicores < baseMillicores/2 }
 
+// BytesOf returns the memory that one copy of a shard takes.
+func (l *Lane) BytesOf(shard int) int64 { return l.bytes[shard] }
+
 // cheap reports whether a shard can be moved at any time, and along with others.
 func (l *Lane) cheap(shard int, s *Shard) bool { return s.idle() && l.bytes[shard] < bulkyBytes }
 

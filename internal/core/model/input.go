@@ -156,11 +156,9 @@ func (in *Input) Read(buf []byte) (int, error) {
 	} else if in.Kind >= kindLimit {
 		return 0, Later("an input has kind", uint64(in.Kind), uint64(kindLimit-1))
 	}
-	in.Cell = CellID(r.uvarint())
-	in.Source = r.uvarint()
-	in.Seq = r.uvarint()
-	in.Prev = r.uvarint()
-	in.Epoch = Epoch(r.uvarint())
+	var head [5]uint64
+	r.uvarints(head[:])
+	in.Cell, in.Source, in.Seq, in.Prev, in.Epoch = CellID(head[0]), head[1], head[2], head[3], Epoch(head[4])
 	in.Check = 0
 	if in.Kind == KindCrossing {
 		in.Check = r.fixed64()

@@ -40,6 +40,21 @@ func (r *reader) uvarint() uint64 {
 	return v
 }
 
+// uvarints is uvarint for each of several, with the position in a register.
+func (r *reader) uvarints(into []uint64) {
+	rest := r.buf[r.at:]
+	for i := range into {
+		v, n := binary.Uvarint(rest)
+		if n <= 0 {
+			r.failed, r.at = true, len(r.buf)
+			clear(into[i:])
+			return
+		}
+		into[i], rest = v, rest[n:]
+	}
+	r.at = len(r.buf) - len(rest)
+}
+
 func (r *reader) fixed64() uint64 {
 	if b := r.take(8); len(b) == 8 {
 		return binary.LittleEndian.Uint64(b)

@@ -138,7 +138,7 @@ func (g *Gate) takeRuns(worker model.NodeID, m *meshpb.Vouch, part Part, lastCha
 }
 
 func (g *Gate) count(worker model.NodeID, s *stream, run *Run) error {
-	g.advance(s)
+	defer g.advance(s)
 	for i, mark := range run.Marks {
 		number, v := run.First+uint64(i), vote{worker: worker, mark: mark}
 		if number <= s.passed {
@@ -154,9 +154,10 @@ func (g *Gate) count(worker model.NodeID, s *stream, run *Run) error {
 			}
 			v.mark = Mark(v.body)
 		}
-		g.waitingBytes += b.cast(v)
-		if g.advance(s); number > s.passed && g.waitingBytes > maxWaitingBytes && i < len(run.Bodies) {
-			g.waitingBytes -= b.dropBodies()
+		if g.waitingBytes += b.cast(v); g.waitingBytes > maxWaitingBytes && i < len(run.Bodies) {
+			if g.advance(s); number > s.passed && g.waitingBytes > maxWaitingBytes {
+				g.waitingBytes -= b.dropBodies()
+			}
 		}
 	}
 	return nil
@@ -165,22 +166,23 @@ func (g *Gate) count(worker model.NodeID, s *stream, run *Run) error {
 // advance passes all that it can of a stream.
 func (g *Gate) advance(s *stream) {
 	g.announce(s)
-	for !s.blocked {
-		body, agreed := s.next().outcome()
-		if !agreed {
-			return
-		}
-		if w := g.ways[s.Channel]; w != nil && w.bytes >= maxUnstampedBytes {
+	n := 0
+	for ; !s.blocked && n < len(s.ballots) && s.ballots[n].number == s.passed+1; n++ {
+		body, agreed := s.ballots[n].votes.outcome()
+		if w := g.ways[s.Channel]; agreed && w != nil && w.bytes >= maxUnstampedBytes {
 			s.blocked, w.blocked = true, append(w.blocked, s)
 		}
 		if s.blocked || body == nil {
-			return
+			break
 		}
-		if g.waitingBytes -= s.skipTo(s.passed + 1); s.Channel == Replies {
+		if s.passed++; s.Channel == Replies {
 			g.out.Replies = append(g.out.Replies, body)
 		} else {
 			g.passCrossing(s, body)
 		}
+	}
+	if n > 0 {
+		g.waitingBytes -= s.drop(n)
 	}
 }
 

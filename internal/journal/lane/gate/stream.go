@@ -190,13 +190,14 @@ func (all votes) haveBody(mark uint64) bool {
 
 // outcome reports whether two workers have the same mark. If either has brought the body, it returns that.
 func (all votes) outcome() (body []byte, agreed bool) {
-	for _, a := range all {
-		for _, b := range all {
-			if a.worker == b.worker || a.mark != b.mark {
+	for i := range all {
+		for j := range i { // Each worker has one vote.
+			if a, b := &all[i], &all[j]; a.mark != b.mark {
 				continue
-			}
-			if agreed = true; a.body != nil {
+			} else if agreed = true; a.body != nil {
 				return a.body, true
+			} else if b.body != nil {
+				return b.body, true
 			}
 		}
 	}

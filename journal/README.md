@@ -224,6 +224,8 @@ from, and *early trials* are the measurements behind it.
 | [backing-up-floods](backing-up-floods.md) | Why a gateway stops reading a researcher who repeats blindly |
 | [cost-of-a-job](cost-of-a-job.md) | Where a job's 3 ms go, and why that was not halved |
 | [background-work](background-work.md) | One rule by which catching up, indexes, archiving and replays give way |
+| [crossings-at-the-leader](crossings-at-the-leader.md) | What a crossing costs the one thread that stamps it |
+| [where-a-giant-job-waits](where-a-giant-job-waits.md) | The table for `one-giant`, and what stands between it and 50 ms |
 | [catching-up](catching-up.md) | An early checkpoint for a shard that lacks its third copy |
 | [hundreds-on-one-machine](hundreds-on-one-machine.md) | Why workers beyond a lane's copies are spares |
 | [separate-machines](separate-machines.md) | The route on real links, at ten times the load and on 400 nodes |

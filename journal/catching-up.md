@@ -14,9 +14,9 @@ A shard that lacks its third copy has a checkpoint taken early, once that spares
 | Step | Who decides | How |
 |---|---|---|
 | A copy is a straggler | The lane's leader | It is 80 epochs behind, and one or two others are not. Its worker is not known to be slow. |
-| A checkpoint would help | The same | The worker is silent, or the copy would need over a second at the shard's load. So a death has one stored before the worker returns, or another takes its place. |
+| A checkpoint would help | The same | The worker is silent, or the copy would need, at the shard's load, over a second and one more for each 4 MiB of its state. So a death has one stored before the worker returns, or another takes its place. |
 | It is worth taking | The control lane's leader | The stragglers would be spared a second of a core for each 16 MiB of all lanes' state. Checkpoints are at least 2 s apart, and 6 while the last is being stored. |
-| It is stored | The keeper, which is never the straggler | At up to 4 MB/s for each shard, which is 16 times the usual pace |
+| It is stored | The keeper, which is never the straggler | At up to 8 MB/s for each shard, which is 32 times the usual pace |
 | The copy goes on from it | The copy | At its pace so far, it would take half a second longer to get there than twice its last load took. |
 
 The last step replaces the rule that a copy two checkpoints behind starts again. No result depends on any of them, since the seal records each checkpoint.
@@ -57,6 +57,21 @@ Its cost to `corvane` is within that noise. With `--duration 15`, the deaths of 
 The paced feed was not kept. It would make the time in which a second death stalls every route about twice as long, and gains nothing on separate machines.
 
 With `fast-loops --scale 0.25 --duration 30` on 8 busy cores, each worker dies a second after the last one's restart. All six checks passed, and the longest route took 827 ms.
+
+## With much state
+
+`one-giant`'s routes stayed slow from its killed worker's return to the run's end. We logged when each checkpoint was cut, stored and loaded. The worker died at 6 s and returned at 9, on a quiet machine of 32 cores.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The checkpoint was cut at 7 s, and the wide job's shards were stored at 11.5. | Each has about 13 MB, which took over 3 s. And after 2 s the worker was taken for dead, was no straggler any more, and so hurried nothing. | The pace is doubled, and holds while the shard lacks a worker. |
+| Those shards loaded one that was 11 s old, and ran from it at 6 to 7 cores until 16 s. | The new one came just after they had begun, when loading again no longer seemed worth it. | While two copies are current and store a checkpoint, one without a state waits for it, for up to 2 s. It does not if it would catch up within a second anyway. |
+| Two more were cut, at 12.5 and 16.5 s. Storing them took 2.5 cores of the journal nodes. | The rule took any checkpoint to arrive within a second. | It counts the shard's size. |
+
+The wait costs up to 2 s without a third copy if that checkpoint never comes. It ends about a second after a second copy stops. The doubled pace can fill a keeper's link of 2 Gbit/s where it filled one of 1, for half as long.
+A worker of an earlier release ignores the advice to wait. The three changes were timed only [together](where-a-giant-job-waits.md#before-and-after).
+
+Pacing the catch-up by [the rule for background work](background-work.md) was weighed and not built. Commits went from 2.7 to 5.1 ms, which that rule does not call late, and a stricter one would keep shards without a spare on machines that share nothing.
 
 ## Rolling restarts
 

@@ -13,6 +13,7 @@ check out the commit beside one, and then `git apply` it.
 | [punctual-rounds.patch](punctual-rounds.patch) | Kernel timers for short waits, and one account for each round of shards | `4a350484` | [one-feed](../one-feed.md#what-lost) |
 | [beat-by-load.patch](beat-by-load.patch) | A beat that jitter cannot lengthen past 1 ms | `2ce8d186` | [who-leads](../who-leads.md#the-beat-which-stayed-at-first) |
 | [moving-leads.py](moving-leads.py) | No design, but a timer of routes while a lead moves or its holder dies | Either binary | [who-leads](../who-leads.md#measured) |
+| [giant-probe.patch](giant-probe.patch) | A probe of actors' turns, with switches for the beat and for a lane that stays on one goroutine | The commit that added it | [where-a-giant-job-waits](../where-a-giant-job-waits.md#what-lost) |
 | [route-probe.patch](route-probe.patch) | A probe that times each stage of a route, with a switch for each variant | `811417a5` | [where-routes-wait](../where-routes-wait.md) |
 | [knobs-by-phase.patch](knobs-by-phase.patch) | Draws a dozen settings anew each half second, and matches slow routes with collections. `x/drive.py` runs it. | `14623fcc` | [room-for-garbage](../room-for-garbage.md) |
 | [decisions-last.patch](decisions-last.patch) | Routes pass the cells that have only decisions to take | `17b0f74a` | [where-routes-wait](../where-routes-wait.md#what-lost) |

@@ -10,6 +10,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | If all replicas of a lane go down, and the site is lost later, a restore [ends every lane there](limits.md#an-input-on-no-running-replica). A timer that sent to another lane is enough. | Bring a stopped lane back promptly. | `TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone` |
 | While the backlog of a lane's long stall is being archived, a restore [ends where the stall did](stalled-lanes.md). The second restore of a very young cluster can give up a stall without a warning. By the code, inputs that data lanes take while lane 0 has no majority are not restored. | Nothing is known to help. | |
 | A file of gigabytes, or small files that come a few at a time faster than a distant archive takes them, [hold back the archive](bugs/a-burst-of-small-files-held-back-a-lane.md) of their lane. `reprise cluster` says so after 20 s. | Give the store more bandwidth. | `TestNorDoFilesThatComeAFewAtATime` |
+| A bucket that takes 0.3 s or more for each request [falls ever further behind](bugs/a-slow-bucket-fell-behind.md). | Use a nearer one. | |
 | A restore does not name the files of a job that were only on a lane which lost every replica. `replay --archive` misses a deleted tail if an earlier one of its segment is left, and a file of an earlier release whose claim is lost too. | Check recent jobs with `reprise source`. | |
 | An `unshare`, a hold or a revocation succeeds while the archive is down, so [a recovery or restore can undo it](bugs/a-recovery-undid-an-unshare-or-a-hold.md). Only the first two warn. | Repeat recent changes afterwards. | `TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived` |
 | During an upgrade from 794c98bf, `cluster remove` gives up the files of a node that died just after its lane grew from one replica. | Finalize before you grow a lane. | `TestDuringAnUpgradeARemovalWaitsForTheFilesOfALaneThatHasGrown` |
@@ -35,7 +36,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | `TestARepositoryThatLeavesTheFolderGoesWithItsCheckout` |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | |
 | Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). A wait that is refunded [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue. | Ask an operator for more quota. | `TestAWaitThatIsRefundedCountsAsNoUse` |
-| A continuation gets borrowed outcomes at once, so its processes can meet in another order. That of a corrected script stops borrowing where the old one caught an error from a session's block, and measures the rest again. | Submit it as a new job. | |
+| A continuation gets borrowed outcomes at once, so its processes can meet in another order. That of a corrected script stops borrowing where the old one caught an error from a session's block, and [measures the rest again](bugs/a-mended-exception-shifted-a-scripts-requests.md), though its rerun matches. | Submit it as a new job. | |
 | A search finds an heir of over 256 faults by any fault. A place in the queue counts requests that wait for quota. A restored job can read both held and expired. `reprise cluster` has no problem for some idle devices. | | |
 | In very rare cases, damage in [a checkpoint of the first three releases](limits.md#a-checkpoint-of-the-first-three-releases) goes unnoticed, [an id names two jobs](limits.md#one-id-in-two-restores), or a call [gets another job's reply](bugs/a-call-got-another-jobs-reply.md). | Replay the grid while the old history is kept. | |
 
@@ -48,7 +49,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A removed node's disk can [yield the cluster's keys](credentials.md), and it can [join again](joining.md) by a token that it did not join with, or any from before `cluster finalize`. Clients never hear that a journal node's key is revoked. Only a person's last logout ends a refresh token. A bucket whose versioning is suspended keeps deleted history unannounced, unless the nodes may ask it. | Revoke the token, and replace the keys. Grant `s3:GetBucketVersioning`. | |
 | A job's readers see the names and hashes of [the files that it left](kept-files.md) on a runner. Logs from before semantics 7 have hashes of the other files in a script's folder. | Write secrets in `/tmp`. | `test_nor_are_the_names_of_those_files` |
 | A runner holds the lines that a notebook's steps or a helper have printed, and does not count them. A rerun of another's script can fill the disk that has the temporary folder. | Revoke that researcher's tokens. | |
-| An error in one call [ends a service](failed-calls.md) that has no supervisor, if it comes in a later step, or after hundreds of thousands of changes in a large, busy process. | Answer calls in a [supervised process](../docs/programs.md#when-a-process-fails). | `TestACallThatFailsInALaterStepEndsNoService` |
+| An error in one call [ends a service](failed-calls.md) that has no supervisor, if it comes in a later step, or in a busy process after very many changes, or changes to large temporary values. | Answer calls in a [supervised process](../docs/programs.md#when-a-process-fails). | `TestACallThatFailsInALaterStepEndsNoService` |
 
 The rest only delay or refuse work.
 
@@ -63,6 +64,7 @@ The rest only delay or refuse work.
 | While one lane is down, jobs in other lanes stop once they have sent 64 MiB to each other (`TestCrossingsThatTheirOwnLaneHasStampedHoldNobodyBack`), or if they wait for memory that one of its jobs holds (`TestACellOfALaneThatIsDownGivesUpItsMemory`). While they send to each other, the archive grows with the square of the time (`TestNorDoesAnArchivedOneWhoseLaneSendsCrossings`). | Bring the lane back. |
 | A disk that fills up between one checkpoint and the next may be unable to free space by itself. | [Make room on it](../docs/recovery.md#a-full-disk). |
 | On 400 separate machines, messages [took about 200 ms](separate-machines.md) for the seven seconds that a run had left after a leader's death. The cause is unknown. | Nothing is known to help. |
+| A worker that returns runs a part of about 50 MB [from the older checkpoint](catching-up.md#with-much-state), since the early one takes over 5 s to store. | Split the part. |
 
 ## Recoveries and restores
 
@@ -70,6 +72,7 @@ The rest only delay or refuse work.
 |---|---|
 | A node that is left over from an abandoned recovery [stops the cluster that it was copied from](lineages.md#second-reading-of-ended-lineages-kept-logs-and-receipts), if it reaches that cluster. | Start the journal nodes with `--accept-loss`. Rehearse with a restore, and never with a recovery. |
 | After `cluster replace` of a founding journal node, a restore with the cluster's own folder is refused. | Restore into a folder from `reprise init`. |
+| `replay --archive` [refuses an archive](bugs/the-check-of-an-archive-missed-no-tail.md) that restores whole, if all replicas of an idle lane were down. It passes one whose restore needs `--partial` because a large file held a lane back. | Pass `--through EPOCH`. Rehearse with a restore. |
 | After a recovery that had neither the archive nor a node's list of past jobs, [lists of jobs fail](limits.md#lists-without-an-archive-or-a-catalog). | Bring the archive back. |
 | A recovery cannot be repeated from the old folders once [deleting old history](horizon.md#limits) has removed their last copy of the list of past jobs. | Delete no history until you are content with a recovery. |
 | A restored cluster copies the old archive. If that archive is [wholly gone](bugs/a-copy-never-ended-once-the-old-archive-had-lost-an-object.md) before then, or its horizon passes the restore, the copying never ends. | Keep the old archive until the copying has ended. |
@@ -82,6 +85,7 @@ The rest only delay or refuse work.
 | After `reprise cluster finalize`, a runner, an idle worker or a spare journal node of the old release gets no work, but [does not exit](one-protocol.md#nodes-that-are-down). | Upgrade it. `reprise cluster` names it. |
 | During an upgrade, an agent can cause a node of the old release to [become a lane's leader](limits-of-connectors.md#an-agent-that-lies-about-its-links). | Upgrade the remaining journal nodes. |
 | After a recovery, a client from the first three releases may keep getting `data_loss`. | Open a new client. |
+| A change of the topology that a node of the last release takes [has `121:0` in its act](bugs/a-late-copy-undid-an-unshare.md). | Ignore it. |
 
 ## Overload and memory
 
@@ -110,6 +114,7 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | Without an archive, jobs' files [cannot be deleted](files.md#limits), so a researcher's `files_mib` only fills. About four researchers' files can then make other researchers' scripts fail. | Set `archive`. For one researcher, raise `files_mib`. |
+| A busy service with `--allow` and no supervisor [can take ten times the processor time](bugs/a-bad-call-ended-a-busy-service.md) for calls that make many changes. | Answer calls in a supervised process. |
 | A runner [never stops one script for another](runners.md#second-reading). It does not count file descriptors that are being passed between processes. | Start runners in a cgroup, and cancel a script that hogs one. |
 
 ## Waiting for devices

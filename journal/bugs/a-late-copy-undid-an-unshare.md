@@ -15,3 +15,4 @@ For callers who name nothing, a node that has stood still for 0.3 s refuses such
 
 **Cost and what is left.** One more request for each change of the topology, and for a user's revocation. Without the fields, a copy that the network holds up is still carried out, and an agent's drain has no such field.
 The gateway checks a user's tokens, and not the grid, so a node that stops between the check and the saving can still end a schedule that was made meanwhile.
+A node of the last release prints `from_version` into the act as an unknown field, so `reprise acts` shows `121:0` after a change that was made during an upgrade. An independent tester (a model) saw that.

@@ -331,6 +331,7 @@ A second reader (a model), who wrote none of them, read every change to an exist
 | The marked test of rows in another folder has a program append | As strict | Its old script is among those that must pass. |
 | Two services that could not outlive a failed call now must; a likely start counts an express request; the check of tails also deletes one | Stricter | |
 | The test of an agent of the fifth release starts the runner | As strict | `finalize` waits for that runner, so the test had passed only after another. |
+| The gate's tests name the whole of a vouch, and the simulator sifts one by its own loop | As strict | They follow a new signature. |
 | The benchmark has 12 of 32 threads while it offers its load, collects at up to 1 GiB, and passes untouched traffic on in a few threads | As strict | The load, the faults, the checks and the clock from which a route is timed are the same. But it disturbs the nodes less, so **part of any gain against an earlier build's own benchmark is not the nodes'**. |
 
 The other changes add tests, remove marks or follow a new name.

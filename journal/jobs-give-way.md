@@ -35,6 +35,8 @@ Each figure is one run with node faults and five replicas, on a quiet machine of
 
 **The gain is clear only where cores are very short.** In the third row it is within what single runs differ by, and submissions wait half as long again. The line was kept for heavier loads and hosts that take cores away, which the first two rows stand for. It was not run on such a host.
 
+**Submissions can be slower than in 00ee13eb.** Another load of the same kind had 1,453 and 1,264 ms in a later build, where that release had 211 and 1,179. Its routes had 62 and 44, against 84 and 137. That build has other changes too.
+
 **It probably idles devices a little more.** `term-start` idled 4.5 to 5.0% of results in four runs with the line, and 4.2 to 4.7% in four without. Check 5 allows 5% in a run without node faults. Two of the four with a line were such runs, on a crowded machine, and had 4.5 and 4.9%. `rush-hour` idles 3.9% either way. The cause was not traced.
 
 ## What went wrong

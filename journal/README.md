@@ -225,6 +225,7 @@ from, and *early trials* are the measurements behind it.
 | [cost-of-a-job](cost-of-a-job.md) | Where a job's 3 ms go, and why that was not halved |
 | [where-short-jobs-wait](where-short-jobs-wait.md) | Where `rush-hour`'s time and cores go, what was made cheaper, and what stands in the way |
 | [jobs-give-way](jobs-give-way.md) | Gateways spread a burst of submissions while commits are late |
+| [replacing-jobs-in-a-failover](replacing-jobs-in-a-failover.md) | Threads, returning nodes, checkpoints and collections under many short jobs, and a cheaper benchmark |
 | [background-work](background-work.md) | One rule by which catching up, indexes, archiving and replays give way |
 | [crossings-at-the-leader](crossings-at-the-leader.md) | What a crossing costs the one thread that stamps it |
 | [where-a-giant-job-waits](where-a-giant-job-waits.md) | The table for `one-giant`, and what stands between it and 50 ms |

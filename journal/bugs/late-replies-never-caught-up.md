@@ -17,6 +17,6 @@ The look-ups that remain are made once for each job of a response, and side by s
 These are single runs on eight cores of a busy machine. Before the fix, that one had not ended 30 s after its load; at `--scale 0.6` it was calm, even with the fault. Afterwards no route took over 1.2 s.
 With three times the messages, waits of up to 111 s, which began before the fault, fell to 3.2 s, and were back to their usual length 6 s after it.
 
-**Still open.** In a later run, while heavy other work shared four of the cores, the p99 rose to 18 s after the fault, and was 6 s when the load ended. That was not traced, so there may be a second cause.
+**Still open.** In a later run, while heavy other work shared four of the cores, the p99 rose to 18 s after the fault, and was 6 s when the load ended. That was not traced, so there may be a second cause. It [did not come again](../replacing-jobs-in-a-failover.md#wrong-guesses) on six cores, or on three.
 
 **Cost and limits.** An ended job's unsharing stops its replies when the feed tells of it, as for a running job, and not at once. Other reads still ask the grid. A gateway keeps up to two minutes of ended jobs, at about 300 bytes each.

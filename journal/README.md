@@ -158,7 +158,7 @@ from, and *early trials* are the measurements behind it.
 | [runners](runners.md) | Placing submitted scripts, and a token for each job |
 | [files](files.md) | Where jobs' files lie, who may read them, how they heal, and what they cost routes |
 | [calls-with-other-effects](calls-with-other-effects.md) | A step's files in other folders, and changes that may be somebody else's |
-| [lines-in-other-folders](lines-in-other-folders.md) | Adding each line once to a file that a resume cannot copy |
+| [lines-in-other-folders](lines-in-other-folders.md) | Why a resume does not leave out the lines that a file in another folder already has |
 | [kept-files](kept-files.md) | What a runner keeps of a script's folder, and how a status learns what the record lacks |
 | [editions](editions.md) | How a script that an earlier release began still resumes and reruns |
 | [saved-forms](saved-forms.md) | Giving back tuples, arrays and keys from a file of plain JSON |

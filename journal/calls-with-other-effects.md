@@ -17,8 +17,9 @@ Hidden folders and the temporary files that libraries name are left out: they ar
 
 ## Additions that a resume would repeat
 
-A resume [leaves out the lines](lines-in-other-folders.md) that a text file has already. It cannot do that for binary data, so it stops if such a file lies behind a link in the script's folders, where the user takes it for her result.
-For any other path it only warns, because that is often a program's log. A file's size shows nothing if steps add to it, or if the script reads it to see what is missing, so neither is stopped.
+To cut such a file back would make the resume right, but other jobs may have added to it too. So a resume stops if the file lies behind a link in the script's folders, where the user takes it for her result.
+For any other path it only warns, because that is often a log, and a stop would keep ordinary scripts from resuming. Such a file can still get lines twice. [To leave those out](lines-in-other-folders.md) lost rows.
+A file's size shows nothing if steps add to it, or if the script reads it to see what is missing, so neither is stopped.
 
 ## Changes that may be somebody else's
 

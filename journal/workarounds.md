@@ -17,8 +17,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | |
 | The old cluster's horizon deletes the history of one that was restored with `--no-copy`. | Let the restore copy. | |
 | A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | |
-| A resumed script that skips finished work by marks which it never opens [loses new lines](lines-in-other-folders.md#limits) that are just like its old ones, in a file outside its folders. | Put the item's name in each line, or resume with `--in-place`. | `test_a_script_that_skips_finished_work_loses_no_row_that_is_like_an_old_one` |
-| A resume [adds twice](lines-in-other-folders.md#limits) to such a file what another program or binary mode appends, and lines that differ in each start. So it does with any lines if the script reads the file first, or the cache is gone. | Write inside the script's folders, or use `reprise.save`. | `test_nor_does_a_program_add_a_row_twice_in_another_folder` |
+| A resumed script [can add lines twice](lines-in-other-folders.md#limits) to a file outside its folders. It warns, but not if steps or another program add to the file, or the cache is gone. If the script begins such a file anew, it lacks the lines of skipped steps. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
 | A continuation of a script [adds again](bugs/a-continuation-doubled-rows-in-silence.md) the lines that the first job added to a file, and only warns. | Move the file away first. | `test_a_continuation_adds_no_row_twice` |
 | In a resume, compiled code [can change a large file](publishing.md) with no version kept, if that has over 4 GiB or is another user's, or on NFS or macOS. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | |
 | Results that a device returns, or is still passing on, after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). Their command gets `outcome_unknown`. | Drain the agent first. | |
@@ -151,7 +150,7 @@ The rest only delay or refuse work.
 | A resume stops if a step's result depends on a variable that differs in each run, such as a `uuid4`. | Get that variable from a step too. |
 | On a runner, a step that changes `/tmp` runs again in a resume. | Remove a step's temporary files within that step. |
 | A resume copies every large file that it cannot link, such as a colleague's, without a bound. | Resume with `--in-place`. |
-| A resume stops before code outside steps appends in binary mode to a file behind a link. | Resume with `--in-place`. |
+| A resume stops before code outside steps appends to a file behind a link, even a log. | Resume with `--in-place`. |
 | A resume stops if threads race each other for commands. | Hand out the work through a `queue.Queue` or a pool. |
 | A resume stops if the script's folder has over 100,000 files, or if this machine's cache has no copy of it. | Resume in a new folder, or with `--in-place`. |
 | The cache keeps only a folder's smallest files, up to 256 MiB. A resume stops if the script uses a larger one that has changed. Without bubblewrap, it stops even if the script does not use that file. | Resume in a new folder, or with `--in-place`. |

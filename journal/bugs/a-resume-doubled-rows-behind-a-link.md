@@ -6,6 +6,6 @@
 
 **Fix.** The cache notes the size of each outer file to which Python first adds. If a later start finds more than that, and no step adds to the file, it stops before it writes, and gives the size to cut back to. For a file that is named by an outer path it only warns. [Why](../calls-with-other-effects.md).
 
-**Test.** `test_a_resume_adds_no_bytes_twice_to_a_file_behind_a_link`.
+**Test.** `test_a_resume_adds_no_row_twice_to_a_file_behind_a_link`.
 
 **Cost.** Such a resume needs the user's hand, or `--in-place`. Updates in place, and other programs' writes, are still unseen.

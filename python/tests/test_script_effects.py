@@ -438,13 +438,13 @@ def test_without_the_cache_a_saved_result_stands_if_a_program_writes_the_same(sc
 
 
 @pytest.mark.parametrize("in_step", [False, True])
-def test_a_resume_adds_no_bytes_twice_to_a_file_behind_a_link(scripts, tmp_path, in_step):
+def test_a_resume_adds_no_row_twice_to_a_file_behind_a_link(scripts, tmp_path, in_step):
     (scratch := tmp_path / "scratch").mkdir()
     (scripts.folder / "out").symlink_to(scratch)
     first = scripts.run(f"""
         {"@reprise.step" * in_step}
         def add(n):
-            with open("out/rows", "ab") as rows: rows.write(n.encode())
+            with open("out/rows", "a") as rows: rows.write(n)
         add("1"), client.devices(), crash(), add("2")
     """)
     last = scripts.resume(first.job)
@@ -479,8 +479,8 @@ def test_a_resume_that_would_add_no_row_twice_goes_on(scripts, tmp_path, adds):
 
 
 @pytest.mark.known_bug("the row is there twice")
-def test_nor_does_a_program_add_a_row_twice_in_another_folder(scripts):
-    scripts.to_the_end("os.system('echo 1 >> \"$NOTES/rows\"'), client.devices(), crash()")
+def test_nor_to_a_file_in_another_folder(scripts):
+    scripts.to_the_end("print(1, file=open(notes / 'rows', 'a'), flush=True), client.devices(), crash()")
     assert (scripts.notes / "rows").read_text() == "1\n", "the row is there twice"
 
 

@@ -25,8 +25,8 @@ _SINCE: dict[str, int] = host.SETTING.get("reads") or {}
 _LIBRARIES_FOLDER = re.compile(r"\..*|__pycache__|.*\.(egg|dist)-info")
 _PYTHON = [Path(each) for each in (sys.prefix, sys.base_prefix, os.getenv("REPRISE_PACKAGES")) if each]
 _SYSTEMS = re.compile(
-    r"(/private)?/(proc|sys|dev(?!/shm/(?!sem\.|psm_))|etc|usr|s?bin|lib(32|64)?|run(?!/media)|var/(lib|cache|run)|nix"
-    r"|snap|opt/homebrew|System|(Users/[^/]+/)?Library(?!/CloudStorage))/|.*\.(pyc?|so(\.\d+)*|dylib)$"
+    r"(/private)?/(proc|sys|dev|etc|usr|s?bin|lib(32|64)?|run(?!/media)|var/(lib|cache|run)|nix|snap|opt/homebrew|System"
+    r"|(Users/[^/]+/)?Library(?!/CloudStorage))/|.*\.(pyc?|so(\.\d+)*|dylib)$"
 )
 _SETTINGS = [path for name in ("XDG_CACHE_HOME", "XDG_CONFIG_HOME", "MPLCONFIGDIR") if (path := os.getenv(name))]
 _MAX_GIVEN = 100

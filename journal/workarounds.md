@@ -19,7 +19,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | |
 | A resumed script [can add lines twice](lines-in-other-folders.md#limits) to a file outside its folders. It warns, but not if steps or another program add to the file, or the cache is gone. If the script begins such a file anew, it lacks the lines of skipped steps. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
 | A continuation of a script [adds again](bugs/a-continuation-doubled-rows-in-silence.md) the lines that the first job added to a file, and only warns. | Move the file away first. | `test_a_continuation_adds_no_row_twice` |
-| In a resume, compiled code [can change a large file](publishing.md) with no version kept, if that has over 4 GiB or is another user's, or on NFS or macOS. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | |
+| In a resume, compiled code [can change a large file](publishing.md) at once, with no version kept, if it lies beyond the folder's smallest 256 MiB. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
 | Results that a device returns, or is still passing on, after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). Their command gets `outcome_unknown`. | Drain the agent first. | |
 
 ## Wrong answers

@@ -21,6 +21,7 @@ check out the commit beside one, and then `git apply` it.
 | [lockstep/](lockstep) | Calvin's lockstep against arrival stamps, in virtual time. Run it with `go run ./journal/experiments/lockstep shared`. | The present code | [stamps-or-lockstep](../stamps-or-lockstep.md) |
 | [steps-outer-files.patch](steps-outer-files.patch) | Skips a step only while its files in other folders are as it left them | The commit that added it | [calls-with-other-effects](../calls-with-other-effects.md) |
 | [lines-once.patch](lines-once.patch) | A resume leaves out the lines that a file in another folder already has. It lost rows. | The commit that added it | [lines-in-other-folders](../lines-in-other-folders.md) |
+| [leased-large-files.patch](leased-large-files.patch) | A lease keeps a large file's writer waiting until a version is aside. An open that may not wait failed. | The commit that added it | [its bug](../bugs/a-lease-on-a-large-file-failed-a-programs-open.md) |
 | [one-copy/one-copy.patch](one-copy/one-copy.patch) | One copy of each shard, restored from a checkpoint | `99703f2` | [two-copies](../two-copies.md) |
 | [one-copy/kill-worker](one-copy/kill-worker) | Times either design while a worker is killed | Either binary | [two-copies](../two-copies.md) |
 | [all-wait-for-the-twin.patch](all-wait-for-the-twin.patch) | Holding every reply and crossing until a second worker has the same | The commit that added it | [wrong-copies](../wrong-copies.md#letting-everything-wait) |

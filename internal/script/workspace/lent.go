@@ -39,12 +39,7 @@ func (w *Workspace) Unshare(path string, use Use) error {
 	it, look := versionOf(path), versionOf(path).Look
 	if !it.isFile() || r.linked[it.Inode] == nil || use == Mentions && it.Size > min(maxCopiedForProgram, roomIn(r.Private)/4) {
 		return nil
-	}
-	wasGuarded := r.unguard(it.Inode)
-	if isOpen := mayBeOpen(path); isOpen && use == Mentions {
-		if wasGuarded {
-			r.guard(it.Inode, name)
-		}
+	} else if isOpen := mayBeOpen(path); isOpen && use == Mentions {
 		return nil
 	} else if isOpen {
 		users, _ := w.users(r)

@@ -11,9 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // tick returns once the clock that dates files has passed the present.
@@ -329,6 +332,7 @@ func TestALargeFileThatTheScriptHasOpenChangesOnlyOnceAVersionIsAside(t *testing
 }
 
 func TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion(t *testing.T) {
+	knownbug.Fails(t, "large is destroyed")
 	defer func(usual int64) { keptBytes = usual }(keptBytes)
 	keptBytes = 3
 	j := newJob(t, files{"large": "12345"})
@@ -381,13 +385,13 @@ func TestRepositoriesThatTakeEachOthersNamesGoWithTheirFolders(t *testing.T) {
 	}
 }
 
-func TestALargeFileThatCompiledCodeOnlyOpensForWritingLeavesNoCopy(t *testing.T) {
+func TestAProgramThatCannotWaitMayOpenALargeFileForWriting(t *testing.T) {
 	defer func(usual int64) { keptBytes = usual }(keptBytes)
 	keptBytes = 3
 	j := newJob(t, files{"large": "12345"})
 	j.crash(files{"log": "1"})
 	w := j.start(files{"log": "1"})
-	file, err := os.OpenFile(w.Site().Working+"/large", os.O_RDWR, 0)
+	file, err := os.OpenFile(w.Site().Working+"/large", os.O_RDWR|syscall.O_NONBLOCK, 0)
 	if j.publish(w, err, file.Close()); len(filesIn(j.folder, true)) != 2 {
 		t.Fatalf("the folder has %q", filesIn(j.folder, true))
 	}

@@ -73,9 +73,6 @@ func (w *Workspace) tellOfSetAside(users *userFolder) {
 func (w *Workspace) publish(ctx context.Context, r *root) error {
 	users, unpublished := w.users(r)
 	defer w.tellOfSetAside(users)
-	for name, aside := range r.guarded {
-		users.dropIfSame(name, aside)
-	}
 	if err := w.followMounts(r, users); err != nil {
 		return err
 	}

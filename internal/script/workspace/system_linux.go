@@ -18,17 +18,6 @@ func hasLease(file *os.File) bool {
 	return err == nil && kind == unix.F_WRLCK
 }
 
-// takeReadLease makes only an open for writing wait.
-func takeReadLease(file *os.File) error {
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	return err
-}
-
-func hasReadLease(file *os.File) bool {
-	kind, err := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
-	return err == nil && kind == unix.F_RDLCK
-}
-
 // bornAt tells a file from an earlier one with its inode. It is 0 if the file system does not say.
 func bornAt(path string) int64 {
 	var it unix.Statx_t

@@ -11,10 +11,6 @@ func takeLease(*os.File) error { return errors.ErrUnsupported }
 
 func hasLease(*os.File) bool { return false }
 
-func takeReadLease(*os.File) error { return errors.ErrUnsupported }
-
-func hasReadLease(*os.File) bool { return false }
-
 func bornAt(string) int64 { return 0 }
 
 func isInMemory(string) bool { return false }

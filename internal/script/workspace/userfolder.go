@@ -71,32 +71,13 @@ func (u *userFolder) moveAside(name string) error {
 
 // copyAside keeps a version of a file that is about to be written.
 func (u *userFolder) copyAside(name, from string) error {
-	file, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	_, err = u.copyOpenAside(name, file, versionOf(from).Look)
-	return err
-}
-
-// dropIfSame removes a version that is aside, if its name still has the same bytes.
-func (u *userFolder) dropIfSame(name, aside string) {
-	if path := filepath.Join(u.top, name); versionOf(path).hasSameData(versionOf(aside).Look) && begins(path, aside) {
-		for os.Remove(aside) == nil && aside != u.replaced { // A folder stays if it holds something.
-			aside = filepath.Dir(aside)
-		}
-	}
-}
-
-func (u *userFolder) copyOpenAside(name string, from *os.File, it Look) (aside string, err error) {
-	aside, err = u.vacancy(name)
-	if err = cmp.Or(err, writeCopy(aside, from, it)); err == nil {
+	aside, err := u.vacancy(name)
+	if err = cmp.Or(err, copyFile(from, aside, versionOf(from).Look)); err == nil {
 		syncPath(aside)
 		syncPath(filepath.Dir(aside))
 		u.setAside = append(u.setAside, name)
 	}
-	return aside, err
+	return err
 }
 
 // linkAside keeps a version of a folder whose files are about to be removed.

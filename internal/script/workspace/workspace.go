@@ -70,7 +70,7 @@ type Workspace struct {
 	roots     []*root
 	isMounted bool
 	running   *os.File
-	// leave ends the signs that the job runs in the user's folders, and the guards of her large files.
+	// leave ends the signs that the job runs in the user's folders.
 	leave func()
 
 	hasHeardKnock atomic.Bool
@@ -95,9 +95,6 @@ type root struct {
 	mounts   listing
 	linked   map[uint64][]string
 	standIns []standIn
-	// guards are by inode. guarded has the paths of the versions that those have set aside.
-	guards  map[uint64]guard
-	guarded map[string]string
 	// restored has the files that skipped steps have put back, but that somebody else may have written.
 	// Each says whether it may take its name if that is free.
 	restored map[string]bool
@@ -135,8 +132,7 @@ func Open(store Store, start Start) (_ *Workspace, err error) {
 	if !slices.ContainsFunc(w.roots, func(r *root) bool { return !r.isKept }) {
 		_ = os.WriteFile(store.markOf(start.Site), nil, 0o600) // Without it, the recorded files must lie there.
 	}
-	endSigns, endGuards := w.keepSigns(), w.guardLinked()
-	w.leave = func() { endSigns(); endGuards() }
+	w.leave = w.keepSigns()
 	return w, nil
 }
 

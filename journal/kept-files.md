@@ -36,6 +36,8 @@ A guess at credentials misses some, so the gateway gives a job's other readers o
 - To keep nothing unasked brings back the first problem.
 
 The log still has each kept file's hash, by which a reader can test a guess at a short one.
+And a file that a step wrote is part of that step's record, so an independent tester (a model) got it as a reader by `rerun`, `logs` and `export`. That is open.
+A rerun skips the step and must put its files back, so to withhold them would break shared reruns. Small ones lie in the log itself.
 
 ## A job that is ended under its script
 

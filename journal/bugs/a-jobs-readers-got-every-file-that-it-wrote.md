@@ -4,7 +4,7 @@
 
 **Cause.** A kept file was an output like any other.
 
-**Fix.** [Only the owner and the operators can read one](../kept-files.md#who-may-read-them).
+**Fix.** [Only the owner and the operators can read one](../kept-files.md#who-may-read-them). Readers still get a file that a step wrote, as their reruns need it.
 
 **Test.** `test_what_a_script_only_left_on_its_runner_is_not_shared`.
 

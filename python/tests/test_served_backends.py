@@ -79,7 +79,7 @@ def command(number, stream=False, instructions=MEASURES):
 
 
 def spelled(device):
-    device._precedents.ran([device._prepared(command(0))[0]], SHOTS)
+    device._precedents.ran([device._prepared(command(0))[0]])
     results = device.run_together([command(n) for n in range(4)])
     return [None if isinstance(each, Exception) else int(each.shots[0], 2) for each in results]
 
@@ -147,29 +147,32 @@ def test_no_circuit_of_a_list_comes_again_whatever_the_backend_raises(error):
     [
         [MEASURES[0], MEASURES[1], {"name": "barrier", "qubits": [0]}],
         [{"name": "x", "qubits": [0]}] * 5 + MEASURES,
-        MEASURES[:1],
     ],
 )
 def test_a_circuit_that_is_unlike_those_that_have_run_shares_no_job(odd):
     device = BackendDevice("q", vendor := Vendor())
     commands = [command(0), command(1), command(2, instructions=odd), command(3)]
-    assert device.run_together(commands) == []
+    assert len(device.run_together(commands)) == 1
     device.run(command(1, instructions=[{"name": "x", "qubits": [0]}, *MEASURES]))
-    assert (len(device.run_together(commands)), device.run_together(commands[2:]), len(vendor.jobs)) == (2, [], 2)
+    assert [len(device.run_together(commands[n:])) for n in (0, 2)] == [2, 1]
+    assert [len(each.metadata["results"]) for each in vendor.jobs] == [1, 1, 2, 1]
 
 
-@pytest.mark.parametrize(("error", "most"), [(QiskitError("too many shots"), 2), (ConnectionError(), 4)])
-def test_after_a_list_has_failed_none_is_larger_than_one_that_has_run(error, most):
+def test_circuits_that_measure_different_qubits_share_a_job():
+    (device := BackendDevice("q", vendor := Vendor())).run(command(0))
+    device.run_together([command(n, instructions=[MEASURES[n % 2]]) for n in range(4)])
+    assert [len(each.metadata["results"]) for each in vendor.jobs] == [1, 4]
+
+
+@pytest.mark.parametrize("error", [QiskitError("try again"), JobError("failed"), ConnectionError()])
+def test_lists_are_as_large_after_one_has_failed(error):
     def fail(_):
         raise error
 
-    device = BackendDevice("q", vendor := Vendor())
-    device.run(command(0))
-    device.run_together([command(0), command(1)])
-    vendor.edit = fail
+    device = BackendDevice("q", vendor := Vendor(fail))
     assert spelled(device) == [None] * 4
     vendor.edit = list
-    assert spelled(device) == list(range(most))
+    assert spelled(device) == [0, 1, 2, 3]
 
 
 @pytest.mark.known_bug("sound circuits fail")
@@ -326,7 +329,8 @@ def test_a_job_that_a_crash_has_left_ends_before_the_next_starts(monkeypatch, tm
     [
         (answered(404), 0, True),
         (KeyError("old"), 0, True),
-        (QiskitError("nothing is kept under that number"), 0, True),
+        (QiskitError("the service did not answer"), 0, False),
+        (QiskitError("nothing is kept under that number"), 2 * 3600, True),
         (answered(401), 0, False),
         (answered(429), 0, False),
         (TimeoutError(), 0, False),

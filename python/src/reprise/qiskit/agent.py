@@ -151,7 +151,7 @@ class BackendDevice(provider.Device):
             raise QiskitError(str(result.status))
         if isinstance(shots := _own(result, positions(result, [command.id]), command), Exception):
             raise shots
-        self._precedents.ran([circuit], command.shots)
+        self._precedents.ran([circuit])
         return shots
 
     def run_together(self, commands: Sequence[provider.Command]) -> Sequence[provider.Sampled | Exception]:
@@ -161,10 +161,11 @@ class BackendDevice(provider.Device):
             for command in commands if self._may_list else ():
                 circuit, length = self._prepared(command)
                 first.check(seconds := seconds + length)
-                if not self._precedents.allow([*prepared, circuit], first.shots):
+                if not self._precedents.cover(circuit):
+                    prepared = prepared or [circuit]
                     break
                 prepared.append(circuit)
-        if len(prepared) < 2:
+        if not prepared:
             return []
         try:
             note = self._freed(first)
@@ -175,10 +176,9 @@ class BackendDevice(provider.Device):
             result = self._finished(self._start(prepared, first), first, note)
             found = positions(result, [each.id for each in commands])
         except Exception as error:
+            if len(prepared) == 1:
+                return [error]
             cause = provider._failure(error)["error"]
-            if not first.abandoned.is_set() and not is_lost(error):
-                self._precedents.list_failed()
-                _log.warning("a list failed on %s, so none is now larger than one that has run: %s", self.name, cause)
             return [QiskitError(f"the job that this circuit was in failed, and may have run it: {cause}")] * len(
                 prepared
             )
@@ -187,7 +187,7 @@ class BackendDevice(provider.Device):
             _log.warning("%s gives results that cannot be told apart, so it now gets single circuits", self.name)
         outcomes = [_own(result, found, each) for each in commands]
         ran = [circuit for circuit, own in zip(prepared, outcomes, strict=True) if not isinstance(own, Exception)]
-        self._precedents.ran(ran, first.shots)
+        self._precedents.ran(ran)
         return outcomes
 
     @property

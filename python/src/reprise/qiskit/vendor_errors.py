@@ -34,11 +34,6 @@ def is_lost(error: BaseException) -> bool:
     return False
 
 
-def is_put_off(error: BaseException) -> bool:
-    """Whether the service has not looked at a request, so that its answer says nothing of what was asked about."""
-    return is_lost(error) or any(_http_status(each) in (401, 403, 429) for each in _with_causes(error))
-
-
 def is_missing(error: BaseException) -> bool:
     return isinstance(error, LookupError) or any(_http_status(each) in (404, 410) for each in _with_causes(error))
 

@@ -11,9 +11,9 @@ from pathlib import Path
 from qiskit.providers import BackendV2, JobV1
 
 from ..errors import RepriseError
-from .vendor_errors import is_missing, is_put_off, patiently
+from .vendor_errors import is_missing, patiently
 
-# A vendor may answer for a forgotten job as if it had failed itself, and the device must not stay down for that.
+# Any error may be an outage, but may also be how a vendor denies an old job. This counts from the job's start.
 _DOUBTED_FOR_S = 3600
 _log = logging.getLogger("reprise.provider")
 
@@ -48,10 +48,7 @@ class JobNote:
             _log.warning("cannot note a vendor's job, which would go on after a crash; set XDG_STATE_HOME: %s", error)
 
     def left(self) -> JobV1 | None:
-        """Returns the job that nobody has seen end. Raises while the vendor cannot be asked.
-
-        One that can be asked, and keeps failing to find the job, has forgotten it.
-        """
+        """Returns the job that nobody has seen end. Raises if that is recent, and the vendor gives no word of it."""
         job_id, age = "", 0.0
         with suppress(OSError):
             job_id, age = self._path.read_text(), time.time() - self._path.stat().st_mtime
@@ -63,7 +60,7 @@ class JobNote:
         try:
             job = patiently(lambda: _found(retrieve, job_id))
         except Exception as error:
-            if is_put_off(error) and age < _DOUBTED_FOR_S:
+            if age < _DOUBTED_FOR_S:
                 raise RepriseError(
                     f"cannot ask the vendor about its job {job_id}, which may still run: {error}"
                 ) from error

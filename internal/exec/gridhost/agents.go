@@ -52,7 +52,9 @@ type agentWatch struct {
 	// standbys are by seat.
 	standbys map[model.NodeID]standby
 	// startsBy is the uptime by which a standby that was told to take over must have started.
-	startsBy time.Duration
+	// It is set once for a handover and its drain, calledUnder, or one that kept dying would hide the outage.
+	startsBy    time.Duration
+	calledUnder *journalpb.AgentDrain
 }
 
 // heardAt returns the uptime of its latest heartbeat.

@@ -111,6 +111,19 @@ func TestWindowsWaitForTheFirstCheckOfASuccessorThatHasBeenCalled(t *testing.T) 
 	}
 }
 
+func TestASuccessorThatKeepsDyingIsAwaitedOnceUnderEachLimit(t *testing.T) {
+	w := newWatched()
+	w.handOver()
+	if w.pass(37*time.Second, func() { w.standBy(seat, new(meshpb.StandBy)) }); len(actortest.Take[*meshpb.Offer](w.env)) == 0 {
+		t.Error("the windows wait for as long as it comes back")
+	}
+	w.drain(time.Second)
+	w.standBy(seat, new(meshpb.StandBy))
+	if w.revokesWithin(32 * time.Second) {
+		t.Error("after an operator had set a new limit, the windows did not wait for a first check")
+	}
+}
+
 func TestASuccessorIsNotBlamedForTheSilenceBeforeItsStart(t *testing.T) {
 	w := newWatched()
 	w.handOver()

@@ -81,8 +81,8 @@ func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
 	if m.Compares && (m.Compared != holder.Incarnation || holder.Incarnation == 0) {
 		answer.Devices = h.grid.Offered(node)
 	}
-	if answer.Vacant && !m.Unfit {
-		a.startsBy = now + startPatience
+	if answer.Vacant && !m.Unfit && (a.startsBy == 0 || a.calledUnder != holder.Drain) {
+		a.startsBy, a.calledUnder = now+startPatience, holder.Drain
 	}
 	h.env.Send(from, answer)
 }

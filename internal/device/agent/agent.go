@@ -98,7 +98,7 @@ type Agent struct {
 	// bulletins are not yet offered.
 	bulletins []*bulletin
 	// salvager has sent a Salvage, if not nil.
-	salvager *actor.Addr
+	salvager *salvager
 
 	lease lease
 	pool  pool
@@ -194,7 +194,7 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 		d := a.beginDeparture()
 		d.asker, d.deadline = &from, a.env.Uptime()+m.Patience
 	case Salvage:
-		a.salvager, a.due = &from, true
+		a.salvager, a.due = &salvager{m, from, a.env.Uptime()}, true
 	case Wake:
 		a.due = true
 	case alarm:

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -69,7 +70,7 @@ func TestAnOutageDoesNotWaitForEverForResults(t *testing.T) {
 func TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned(t *testing.T) {
 	w, savedThen := delivering(t), -1
 	w.node.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {
-		env.Send(agentAddr, agent.Salvage{})
+		env.Send(agentAddr, agent.Salvage{Patience: 4 * time.Second})
 		return simnet.Func(func(actor.Addr, any) {
 			if savedThen < 0 {
 				savedThen = w.driver.saved
@@ -82,4 +83,20 @@ func TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned(t *testing.T) {
 		t.Errorf("it was ready to stop with %d results saved", savedThen)
 	}
 	w.checkStarted("1:1")
+}
+
+func TestAnAgentWhoseDevicesAreLostStaysForAsLongAsResultsAreBeingSaved(t *testing.T) {
+	w := newWorld(t, 1)
+	w.driver.period = 100 * ms
+	w.grant(1, 0, 100*ms, 10*time.Second)
+	w.runTo(200 * ms)
+	w.driver.delivering = true
+	var readyAt time.Duration
+	w.node.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {
+		env.Send(agentAddr, agent.Salvage{Patience: 4 * time.Second})
+		return simnet.Func(func(actor.Addr, any) { readyAt = cmp.Or(readyAt, w.sim.Now()) })
+	})
+	if w.runTo(20 * time.Second); readyAt < 13*time.Second || readyAt > 15*time.Second {
+		t.Errorf("its last result was saved after 10 s, and it was ready to stop after %v", readyAt)
+	}
 }

@@ -114,10 +114,11 @@ func TestWindowsWaitForTheFirstCheckOfASuccessorThatHasBeenCalled(t *testing.T) 
 func TestASuccessorThatKeepsDyingIsAwaitedOnceUnderEachLimit(t *testing.T) {
 	w := newWatched()
 	w.handOver()
-	if w.pass(37*time.Second, func() { w.standBy(seat, new(meshpb.StandBy)) }); len(actortest.Take[*meshpb.Offer](w.env)) == 0 {
+	if w.pass(42*time.Second, func() { w.standBy(seat, new(meshpb.StandBy)) }); len(actortest.Take[*meshpb.Offer](w.env)) == 0 {
 		t.Error("the windows wait for as long as it comes back")
 	}
 	w.drain(time.Second)
+	w.pass(copies.TickEvery, nil)
 	w.standBy(seat, new(meshpb.StandBy))
 	if w.revokesWithin(32 * time.Second) {
 		t.Error("after an operator had set a new limit, the windows did not wait for a first check")

@@ -9,16 +9,17 @@ An isolated device that returned a million shots just before its window's end lo
 
 **Fix.** A result counts from when it was returned, so whatever would end its command waits until it is saved.
 
-- An outage is held back until its windows' answers are saved, or none has been for 3 s. Later news of the same devices waits behind it. It keeps its own time, so refunds count from the failure.
+- An outage is held back until its windows' answers are saved, or none has been for 3 s in which the grid was heard. It goes sooner if another window of its devices is about to end, which would be charged and get no fault. An independent tester (a model) found both of those conditions missing. Later news of the same devices waits behind it. It keeps its own time, so refunds count from the failure.
 - A device that has returned is told to stop only once nobody would hear it.
 - An agent whose provider has died reads the rest of the pipe, starts nothing, and saves what it has, until none has been saved for 4 s, or for a minute in all. A restarted provider's agent waits for its folder meanwhile.
-  At first it had a fixed 4 s, and the restart was refused. An independent tester (a model) lost 91 of 200 results so, on crowded cores.
+  At first it had a fixed 4 s, and the restart was refused. An independent tester (a model) lost 91 of 200 results so, on crowded cores. And its next call to the dead provider killed it with SIGPIPE, in about one run of six.
 
 | Rejected | Why |
 |---|---|
 | The cell keeps a revoked window's commands open until the agent closes it | It changes replayed decisions, so it would help only after `finalize`. Every failure's outcomes would also come later. |
+| Report the idle devices first | One outage would be two faults, and a later window on the same device would still pass. |
 | Offer the outage just after the last result | They go to different lanes, and large results wait in line. |
 
-**Tests.** `TestResultsThatWereReturnedGoBeforeAnOutage`, `TestAnOutageDoesNotWaitForEverForResults`, `TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned`, `TestAnAgentWhoseDevicesAreLostStaysForAsLongAsResultsAreBeingSaved`, `TestOnlyAnAgentWhoseDevicesAreLostMakesWayBeforeItEnds`, `TestANodeWaitsForTheLockOfOneThatHasEnded`, `TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead`.
+**Tests.** `TestResultsThatWereReturnedGoBeforeAnOutage`, `TestAnOutageDoesNotWaitForEverForResults`, `TestAnOutageIsReportedBeforeAnotherWindowPassesUnused`, `TestAnOutageWaitsForResultsThroughAStall`, `test_an_agent_is_not_killed_for_writing_to_a_provider_that_has_died`, `TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned`, `TestAnAgentWhoseDevicesAreLostStaysForAsLongAsResultsAreBeingSaved`, `TestOnlyAnAgentWhoseDevicesAreLostMakesWayBeforeItEnds`, `TestANodeWaitsForTheLockOfOneThatHasEnded`, `TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead`.
 
-**Cost.** The grid hears of such an outage later, by the time that the results take. A window that passes wholly in that time is not revoked, and its commands get `window_ended`. After a provider's death, its successor starts only once the results are saved.
+**Cost.** The grid hears of such an outage later, by the time that the results take. If another window is about to end meanwhile, the results that are not yet saved are lost. After a provider's death, its successor starts only once the results are saved.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -11,7 +12,11 @@ import (
 // only once all that those devices have returned is saved, and later news of them waits behind it.
 
 // An outage waits no longer than answerSilence for the next of those answers, since their lane may be down.
+// That does not count while the grid's news is older than a lease, when the outage could not be journaled either.
 const answerSilence = 3 * time.Second
+
+// It is sent at least outageNotice before any other of their windows ends, since the grid revokes and refunds none that has.
+const outageNotice = model.Time(2 * heartbeatInterval)
 
 // bulletin is news about some devices, which do not run until the grid has applied it.
 type bulletin struct {
@@ -51,10 +56,27 @@ func (a *Agent) waits(b *bulletin) bool {
 	for _, w := range b.after {
 		saved += w.saved
 	}
-	if saved != b.saved {
+	now := a.now()
+	stalled := now > a.gridTime+model.Lease
+	if saved != b.saved || stalled {
 		b.saved, b.movedAt = saved, a.env.Uptime()
 	}
-	return slices.ContainsFunc(b.after, a.owesAnswers) && a.env.Uptime() < b.movedAt+answerSilence
+	return slices.ContainsFunc(b.after, a.owesAnswers) && a.env.Uptime() < b.movedAt+answerSilence && (stalled || !b.isDue(now))
+}
+
+// isDue reports whether a window for which it does not wait is about to end.
+func (b *bulletin) isDue(now model.Time) bool {
+	ends := func(w *window) bool {
+		return w != nil && now < w.End && w.End <= now+outageNotice && !slices.Contains(b.after, w)
+	}
+	return slices.ContainsFunc(b.devices, func(d *device) bool {
+		found := slices.ContainsFunc(d.begun, ends)
+		d.upcoming.Scan(func(w *window) bool {
+			found = found || ends(w)
+			return !found && w.End <= now
+		})
+		return found
+	})
 }
 
 func (a *Agent) sendBulletins() {

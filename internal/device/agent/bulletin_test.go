@@ -67,6 +67,36 @@ func TestAnOutageDoesNotWaitForEverForResults(t *testing.T) {
 	w.checkBulletins("down lab/q0", "up lab/q0")
 }
 
+func TestAnOutageIsReportedBeforeAnotherWindowPassesUnused(t *testing.T) {
+	for device := range 2 {
+		w := newWorld(t, 1)
+		w.grant(1, 0, 100*ms, 500*ms)
+		w.grant(2, device, 600*ms, 2*time.Second)
+		w.runTo(115 * ms)
+		w.driver.holding = true
+		w.command(1, 1, 2)
+		w.runTo(200 * ms)
+		w.tell(func(r agent.Reporter) { r.Down(at(w.sim.Now()), []int{0, 1}, reprisev1.Reason_REASON_PROVIDER_OUTAGE, "") })
+		w.runTo(time.Second)
+		w.checkBulletins()
+		w.runTo(1900 * ms)
+		w.checkBulletins("down lab/q0")
+	}
+}
+
+func TestAnOutageWaitsForResultsThroughAStall(t *testing.T) {
+	w := delivering(t)
+	w.frozen = true
+	w.failAndRestore(0)
+	w.runTo(6 * time.Second)
+	w.frozen = false
+	w.runTo(7 * time.Second)
+	w.checkBulletins()
+	w.driver.holding = false
+	w.runTo(7100 * ms)
+	w.checkBulletins("down lab/q0", "up lab/q0")
+}
+
 func TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned(t *testing.T) {
 	w, savedThen := delivering(t), -1
 	w.node.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {

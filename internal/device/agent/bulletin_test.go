@@ -76,7 +76,9 @@ func TestAnOutageIsReportedBeforeAnotherWindowPassesUnused(t *testing.T) {
 		w.driver.holding = true
 		w.command(1, 1, 2)
 		w.runTo(200 * ms)
-		w.tell(func(r agent.Reporter) { r.Down(at(w.sim.Now()), []int{0, 1}, reprisev1.Reason_REASON_PROVIDER_OUTAGE, "") })
+		w.tell(func(r agent.Reporter) {
+			r.Down(at(w.sim.Now()), []int{0, 1}, reprisev1.Reason_REASON_PROVIDER_OUTAGE, "")
+		})
 		w.runTo(time.Second)
 		w.checkBulletins()
 		w.runTo(1900 * ms)

@@ -19,7 +19,7 @@ The last fixes have had no tester.
 
 **What the numbers say.** Fixes that guess caused most of the new bugs: which exception means that a vendor ran nothing, which files a step may make again, which module a computed name means. Each guess that was made sharper failed on its other side. The testers found these soonest by running the last release beside the new code, on scripts and vendors of their own.
 
-**A loss that is traced, and not fixed.** If a checkpoint falls within a lane's stall, a restore just after the stall's end can still give up the stall: 43 s of a sound lane, in four runs of six. The trial's logs begin at a checkpoint inside the stall, the fit wants to go before it, and `errLetGo` then drops every overhang (`restore/overhang.go`). The next thing to try is to begin again from the last epoch that every lane calls chained, and to keep that result only if it is the longer.
+One loss was traced then, and [fixed later](bugs/a-checkpoint-within-a-stall-voided-its-backup.md).
 
 ## What the fixes cost
 
@@ -32,3 +32,28 @@ The last fixes have had no tester.
 | Memory, GB | 8.5, 8.0, 8.2 | 5.3, 5.4, 5.3 |
 
 The host took 0.65 cores from the slowest run, and at most 0.2 from the others.
+
+## The fixes after fe9885a1
+
+Four more independent testers (models) took those fixes, in the same way.
+
+| Part | Finds | Caused by a fix | The worst |
+|---|---|---|---|
+| The backup, and reruns | 4 | 2 | [A slow bucket fell behind](bugs/a-slow-bucket-fell-behind.md). |
+| Scripts | 6 | 5 | [A resume lost rows](bugs/leaving-out-repeated-lines-lost-rows.md). |
+| Access and services | 4 | 3 | [A flood got its sender's other calls refused](bugs/a-flood-got-its-senders-other-calls-refused.md). |
+| Agents and kits | 7 | 5 | [A vendor's running job was forgotten](bugs/a-forgotten-job-blocked-its-device.md). |
+| All | 21 | 15 | |
+
+| Kind | Finds | Caused by a fix |
+|---|---|---|
+| Lost data | 5 | 2, and the lesser half of a third |
+| Wrong answers | 5 | 5 |
+| Security | 2 | |
+| Hangs | 1 | 1 |
+| Refusals, slowness and the rest | 8 | 6 |
+
+Two fixes to scripts were taken out, since the old bugs were less bad. A third, to the queue's count of use, was taken out when the simulator found that it broke containment.
+Guessing was again the main cause: which line is a repeat, which error is a denial, which list a vendor would refuse. Both changes to scripts that lost rows or failed an open had their own passing tests, and the first had listed its loss as a limit.
+
+The fixes of these finds, and the work on speed, have had none of these testers.

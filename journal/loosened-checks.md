@@ -326,9 +326,10 @@ A second reader (a model), who wrote none of them, read every change to an exist
 | The marked test of results before an outage moved from the kit to the agent | As strict for the order, but **narrower** | Its driver is scripted, so no test passes a kit's results and an outage through both. |
 | The marked test of a standby lets a follower answer after 2 s | **Looser in time**; the old was wrong | A follower may be behind, so the leader answers first. It must now say nothing of a live holder. |
 | A refused list is never given again, where it was divided | As strict for repeats, and **looser** for sound circuits | They fail with the list. That has a marked test. |
-| An error of no known kind that lasts for 10 s forgets a crashed job, where it took an hour | **Looser**; that rest is open | An outage must now show by its class or HTTP status. |
-| The test of a link appends in binary mode | As strict | Text no longer stops, and must come once. |
-| The marked test of rows in another folder has a program append | As strict | Its old script is among those that must pass. |
+| An error of no known kind that lasts for 10 s forgot a crashed job, where it took an hour | Looser. **Restored** | Any such error is doubt again. |
+| A vendor's words no longer show that a job is gone | **Looser** for such a vendor | Its device is down for up to an hour, and no longer free at once. No job can overlap by it. |
+| The tests of rows behind a link and in another folder, and of a large file's first version | As strict | They are as they were, with their marks, since the fixes were taken out. |
+| Two tests of which circuits share a list now demand the opposite | As a changed rule demands | Those rules made sound circuits run singly, and were in no release. |
 | Two services that could not outlive a failed call now must; a likely start counts an express request; the check of tails also deletes one | Stricter | |
 | The test of an agent of the fifth release starts the runner | As strict | `finalize` waits for that runner, so the test had passed only after another. |
 | The gate's tests name the whole of a vouch, and the simulator sifts one by its own loop | As strict | They follow a new signature. |

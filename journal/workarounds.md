@@ -20,13 +20,13 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A resumed script [can add lines twice](lines-in-other-folders.md#limits) to a file outside its folders. It warns, but not if steps or another program add to the file, or the cache is gone. If the script begins such a file anew, it lacks the lines of skipped steps. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
 | A continuation of a script [adds again](bugs/a-continuation-doubled-rows-in-silence.md) the lines that the first job added to a file, and only warns. | Move the file away first. | `test_a_continuation_adds_no_row_twice` |
 | In a resume, compiled code [can change a large file](publishing.md) at once, with no version kept, if it lies beyond the folder's smallest 256 MiB. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
-| Results that a device returns, or is still passing on, after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). Their command gets `outcome_unknown`. | Drain the agent first. | |
+| Results that a device returns, or is still passing on, after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). So are those of a failed device, if another window of that outage is about to end. | Drain the agent first. | |
 
 ## Wrong answers
 
 | Problem | What to do | Marked test |
 |---|---|---|
-| A vendor's job that outlives a crash is not cancelled by a standby on another machine, or if the backend cannot find a job by its id. Nor is it if a library reports an outage of 10 s by a plain exception, just after the crash. | Set `stops_within`. | `test_so_does_one_that_was_left_on_another_machine` |
+| A vendor's job that outlives a crash is not cancelled by a standby on another machine, or if the backend cannot find a job by its id. Nor is it if it began over an hour ago, and its vendor cannot be asked. | Set `stops_within`. | `test_so_does_one_that_was_left_on_another_machine` |
 | Before `cluster finalize`, or with an agent of the last release, a booking's commands that were sent ahead [still run](bugs/cancelled-commands-ran.md) after their batch is cancelled. They [run out of order](lists-of-circuits.md) after a full mailbox. An outcome does not show settings that [changed and changed back](bugs/an-outcome-lacks-later-settings.md). | Release the booking. Stream the shots. | |
 | A command [runs twice](bugs/a-command-that-never-began-was-unknown.md) if someone overwrites its agent's file in `/dev/shm` with an older one. A booking that survives a restore [can repeat work](restore-keeps-the-calendar.md#what-remains). | Never restore that file. Have owners check their bookings. | |
 | If most journal nodes' clocks are ahead at a start, [they are believed](limits.md#clocks-that-are-ahead-at-a-start), though all other machines' are right. | Check the clocks before a start. | `TestWorkersClocksKeepAStartFromBelievingClocksThatAreAhead` |
@@ -126,6 +126,7 @@ The rest only delay or refuse work.
 | A cluster that suddenly falls behind [loses the short windows](limits.md#late-news-of-a-short-window) that it has just granted. So does an agent that suddenly hears late of a `movable` window under 250 ms. The time is logged and refunded, though [the benchmark's check](bugs/the-benchmark-misses-a-lost-window.md) may see no cause for it. | Book again, or leave `movable` unset. |
 | If a booking's agent falls silent and the queue then stays busy for two minutes, [the rest of the booking is lost](bugs/a-command-that-never-began-was-unknown.md). | Book again. |
 | While a drain awaits a command on one device, windows on the agent's others pass unused. That time is refunded. Of two standbys, the loser has called its devices' `check`. | Drain between windows. |
+| After a crash, a vendor that denies the kit's last job by a plain exception [keeps its device down](bugs/a-forgotten-job-blocked-its-device.md) for up to an hour. | Delete the note that the log names. |
 | A mitigated run without a layout fails if a device with a coupling map joins while it waits, and gets it. | Name the device. |
 | A Qiskit device that reports neither a status nor a result [stays down](limits-of-connectors.md#a-backend-that-never-answers). | Its provider checks the equipment, and restarts the agent. |
 
@@ -134,9 +135,10 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | A command that was cut off by the end of its turn [waits for the same device](bugs/a-cut-command-waits-for-a-busy-device.md), however busy that is, even with `move=True`. | Cancel it, and submit it again. |
-| A list that a vendor refuses for its size, or accepts and then fails, [fails all its circuits](lists-of-circuits.md) (`test_a_list_that_is_too_large_for_its_vendor_fails_no_circuit`). A program's first list has up to 12 circuits, and can be cut off once. | Pass `together=1`. |
+| A list that a vendor refuses for its size or its mix of circuits, or accepts and then fails, [fails all its circuits](lists-of-circuits.md) (`test_a_list_that_is_too_large_for_its_vendor_fails_no_circuit`). A program's first list has up to 12 circuits, and can be cut off once. | Pass `together=1`. |
 | After an agent's reboot or long outage, a command [fails with `outcome_unknown`](bugs/a-command-that-never-began-was-unknown.md) even if it had not begun. | If it is safe to run twice, use `--retry-unknown` or `retry_unknown=True`. |
 | A command whose window opens just after its agent has died gets `outcome_unknown` only a minute later. | Wait. |
+| A second start of an agent [evicts a holder](bugs/a-second-start-evicted-a-holder-behind-a-cut-link.md) that reaches only a follower, and does not drain it (`TestAHolderThatAFollowerHearsIsNotCalledSilent`). Its command gets `outcome_unknown`. | Mend the link first, or pass `--standby`. |
 | A continuation [pays again](bugs/a-continuation-paid-again.md) for the shots of an unfinished command, or an unfinished row of a sweep. | Send several shorter commands or rows. |
 | A streamed command that is cut off in a booking [fails](bugs/a-streamed-command-ended-early-on-a-busy-machine.md) if the outcomes of its pieces would have to be added up. | Run it again. |
 | If a device leaves out shots and does not number them, a streamed command [fails after it has been cut off twice](bugs/left-out-shots-were-replaced-at-a-turns-end.md). | Take fewer shots, or a longer window. |

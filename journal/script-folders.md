@@ -53,7 +53,7 @@ Marking such steps as never skippable was simpler, but the last release would th
 | Format 3, whose record shows that it built on no file | Takes the folder as its baseline, and [stops if another program changes a file there](bugs/a-record-without-prints-trusted-a-moved-folder.md) |
 | Any other | Asks for a new folder, where it computes its old steps again, since their records may lack files. `--in-place` skips them. |
 
-`TestScriptsThatWriteFilesResumeAcrossTheLastRelease` goes both ways with the real release.
+`TestScriptsThatWriteFilesResumeAcrossTheFifthRelease` goes both ways with the real release.
 
 ## Measured
 

@@ -126,6 +126,7 @@ The rest only delay or refuse work.
 | A cluster that suddenly falls behind [loses the short windows](limits.md#late-news-of-a-short-window) that it has just granted. So does an agent that suddenly hears late of a `movable` window under 250 ms. The time is logged and refunded, though [the benchmark's check](bugs/the-benchmark-misses-a-lost-window.md) may see no cause for it. | Book again, or leave `movable` unset. |
 | If a booking's agent falls silent and the queue then stays busy for two minutes, [the rest of the booking is lost](bugs/a-command-that-never-began-was-unknown.md). | Book again. |
 | While a drain awaits a command on one device, windows on the agent's others pass unused. That time is refunded. Of two standbys, the loser has called its devices' `check`. | Drain between windows. |
+| If a standby dies in its first check, the windows [are revoked only after 40 s](bugs/a-takeover-stalled.md), and not 14. | Wait. |
 | After a crash, a vendor that denies the kit's last job by a plain exception [keeps its device down](bugs/a-forgotten-job-blocked-its-device.md) for up to an hour. | Delete the note that the log names. |
 | A mitigated run without a layout fails if a device with a coupling map joins while it waits, and gets it. | Name the device. |
 | A Qiskit device that reports neither a status nor a result [stays down](limits-of-connectors.md#a-backend-that-never-answers). | Its provider checks the equipment, and restarts the agent. |

@@ -8,5 +8,5 @@
   One thing is known of an earlier release's job: whether its Python built on any file. If it did not, Python may overwrite them, as it could before.
 - **Not chosen.** Refusing every folder with an unrecorded file refuses the new folder that our own advice asks for, with the job's data in it. Hiding such files guesses that the job made them, and a script that lists its data would go on without any.
   Files' times do not survive a copy. Logging prints under `--in-place` would cure two of three causes, with a second mechanism.
-- **Tests.** Those in `test_script_copies.py` that call `begun_without_a_baseline`, and `TestScriptsThatWriteFilesResumeAcrossTheLastRelease` with the real release.
+- **Tests.** Those in `test_script_copies.py` that call `begun_without_a_baseline`, and `TestScriptsThatWriteFilesResumeAcrossTheFifthRelease` with the real release.
 - **Cost and limits.** In such a resume, each request costs one `lstat` for each of those files, and large ones are copied. A script that only reads or counts what it wrote [cannot be told](../limits.md#a-found-file-and-a-written-one) from one that found it.

@@ -35,7 +35,7 @@ The host took 0.65 cores from the slowest run, and at most 0.2 from the others.
 
 ## The fixes after fe9885a1
 
-Four more independent testers (models) took those fixes, in the same way.
+Five more independent testers (models) took those fixes, in the same way.
 
 | Part | Finds | Caused by a fix | The worst |
 |---|---|---|---|
@@ -43,12 +43,13 @@ Four more independent testers (models) took those fixes, in the same way.
 | Scripts | 6 | 5 | [A resume lost rows](bugs/leaving-out-repeated-lines-lost-rows.md). |
 | Access and services | 4 | 3 | [A flood got its sender's other calls refused](bugs/a-flood-got-its-senders-other-calls-refused.md). |
 | Agents and kits | 7 | 5 | [A vendor's running job was forgotten](bugs/a-forgotten-job-blocked-its-device.md). |
-| All | 21 | 15 | |
+| The record of clients' requests | 1 | | [A quick repeat showed an ended job as running](bugs/a-quick-repeat-showed-an-ended-job-as-running.md). |
+| All | 22 | 15 | |
 
 | Kind | Finds | Caused by a fix |
 |---|---|---|
 | Lost data | 5 | 2, and the lesser half of a third |
-| Wrong answers | 5 | 5 |
+| Wrong answers | 6 | 5 |
 | Security | 2 | |
 | Hangs | 1 | 1 |
 | Refusals, slowness and the rest | 8 | 6 |
@@ -56,4 +57,4 @@ Four more independent testers (models) took those fixes, in the same way.
 Two fixes to scripts were taken out, since the old bugs were less bad. A third, to the queue's count of use, was taken out when the simulator found that it broke containment.
 Guessing was again the main cause: which line is a repeat, which error is a denial, which list a vendor would refuse. Both changes to scripts that lost rows or failed an open had their own passing tests, and the first had listed its loss as a limit.
 
-The fixes of these finds, and the work on speed, have had none of these testers.
+The fixes of these finds have had no tester of their own.

@@ -7,6 +7,7 @@ The customer has 400 machines, and this release had [only run on 55](four-hundre
 | How far is a route from its floor on 400 machines, calm and while one is slow and two die? Which stage makes the tail, on which machine, and why? Do the idle machines cost anything? | The generator, 14 journal nodes of four cores, and 386 workers of one. No smaller one has the idle machines' connections and reports. |
 | What gives way first at ten times the load? | About 60 machines of eight cores, since one machine of 32 is full at 2.5 times |
 | Does it shorten routes if leads avoid machines whose hosts take their time? One machine has one host, so no rehearsal can show that. | The working part of the 400: the generator, 14 journal nodes and 27 workers |
+| Does [the work on one machine's hard cases](where-short-jobs-wait.md) gain or cost anything on 400, or at ten times the load? Its leaders do less, and a returning node gets its news in turns, which real links might punish. | The first two clusters again, with `00ee13eb` in turn |
 
 ## Method
 

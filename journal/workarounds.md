@@ -27,7 +27,6 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | Problem | What to do | Marked test |
 |---|---|---|
 | A vendor's job that outlives a crash is not cancelled by a standby on another machine, or if the backend cannot find a job by its id. Nor is it if it began over an hour ago, and its vendor cannot be asked. | Set `stops_within`. | `test_so_does_one_that_was_left_on_another_machine` |
-| A `Submit` that is repeated within two seconds [can show an ended job as running](bugs/a-quick-repeat-showed-an-ended-job-as-running.md), at a node that has lagged. | Read the job again. | `TestAQuickRepeatIsAnsweredWithThePresentEpoch` |
 | Before `cluster finalize`, or with an agent of the last release, a booking's commands that were sent ahead [still run](bugs/cancelled-commands-ran.md) after their batch is cancelled. They [run out of order](lists-of-circuits.md) after a full mailbox. An outcome does not show settings that [changed and changed back](bugs/an-outcome-lacks-later-settings.md). | Release the booking. Stream the shots. | |
 | A command [runs twice](bugs/a-command-that-never-began-was-unknown.md) if someone overwrites its agent's file in `/dev/shm` with an older one. A booking that survives a restore [can repeat work](restore-keeps-the-calendar.md#what-remains). | Never restore that file. Have owners check their bookings. | |
 | If most journal nodes' clocks are ahead at a start, [they are believed](limits.md#clocks-that-are-ahead-at-a-start), though all other machines' are right. | Check the clocks before a start. | `TestWorkersClocksKeepAStartFromBelievingClocksThatAreAhead` |

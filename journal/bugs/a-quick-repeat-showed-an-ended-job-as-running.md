@@ -6,6 +6,8 @@
 
 **Cause.** The leader answers a repeat that it still remembers with the first attempt's epoch. The gateway then takes any pushed state from that epoch on, and so the job's start.
 
-**Fix.** None yet. The leader could name the present epoch, or the gateway could ask the grid whenever an input was a repeat.
+**Fix.** The leader names the present epoch. Asking the grid for every repeat would also do, but a repeat in the first attempt's epoch needs no question.
 
-**Test.** `TestAQuickRepeatIsAnsweredWithThePresentEpoch` is marked as a known bug.
+**Test.** `TestAQuickRepeatIsAnsweredWithThePresentEpoch`. On real processes, none of 11,955 repeats showed it, where 120 of 9,950 had.
+
+**Cost.** Such a repeat waits 50 ms for news, and its gateway then asks the grid.

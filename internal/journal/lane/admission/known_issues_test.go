@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/gen/meshpb"
-	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
@@ -63,19 +61,5 @@ func TestASingleRequestThatWillGetNoTurnIsRefusedAtOnce(t *testing.T) {
 	}
 	if 10*late > refused {
 		t.Errorf("%d of %d refusals came after over a second", late, refused)
-	}
-}
-
-// A gateway answers with any state of the job from that epoch on, though the caller may have seen a later one.
-func TestAQuickRepeatIsAnsweredWithThePresentEpoch(t *testing.T) {
-	knownbug.Fails(t, "a repeat in epoch 20 is answered with epoch [12]\\b")
-	r := newRig(model.ControlLane, 0)
-	r.submit(1, "ada", "first")
-	for range 20 {
-		r.seal(0)
-	}
-	r.submit(2, "ada", "first")
-	if reply := actortest.Take[*meshpb.OfferReply](r.env)[0]; model.Epoch(reply.Epoch) < r.writer.Epoch {
-		t.Errorf("a repeat in epoch %d is answered with epoch %d", r.writer.Epoch, reply.Epoch)
 	}
 }

@@ -79,10 +79,11 @@ func (d *Desk) join(o *offer) bool {
 }
 
 // recall reports whether an offer repeats a submission that has just been admitted, and answers it if so.
+// It names the present epoch, since the caller may have seen the job go on, and a gateway may show it as it was in the epoch named.
 func (d *Desk) recall(o *offer) bool {
 	for _, started := range d.waiting.started {
 		if epoch, known := started[o.request]; known {
-			o.answer(d.writer.AnswerOnCommit, &meshpb.OfferReply{Epoch: uint64(epoch), Repeated: true})
+			o.answer(d.writer.AnswerOnCommit, &meshpb.OfferReply{Epoch: uint64(max(epoch, d.writer.Epoch)), Repeated: true})
 			return true
 		}
 	}

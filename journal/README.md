@@ -208,7 +208,7 @@ from, and *early trials* are the measurements behind it.
 | [worker-cores](worker-cores.md) | The twin's batches, the collector's goal, and why overload spread |
 | [dicts-and-strings](dicts-and-strings.md) | Catching up with CPython on ordinary code |
 | [bursts-of-submissions](bursts-of-submissions.md) | Where thousands of submissions at once waited, and where they still do |
-| [jobs-give-way](jobs-give-way.md) | Slowing a burst of starts and ends while routes are late |
+| [jobs-give-way](jobs-give-way.md) | Why a burst of starts and ends is not slowed while routes are late |
 | [scale](scale.md) | Hundreds of nodes, and ten times the load |
 | [one-beat](one-beat.md) | One rule for batching, couriers, and what made five replicas slow at ten times the load |
 | [at-the-limits](at-the-limits.md) | The Go client under a flood of submissions, and what stands in the way of each target for overload |
@@ -224,7 +224,6 @@ from, and *early trials* are the measurements behind it.
 | [backing-up-floods](backing-up-floods.md) | Why a gateway stops reading a researcher who repeats blindly |
 | [cost-of-a-job](cost-of-a-job.md) | Where a job's 3 ms go, and why that was not halved |
 | [where-short-jobs-wait](where-short-jobs-wait.md) | Where `rush-hour`'s time and cores go, what was made cheaper, and what stands in the way |
-| [jobs-give-way](jobs-give-way.md) | Gateways spread a burst of submissions while commits are late |
 | [replacing-jobs-in-a-failover](replacing-jobs-in-a-failover.md) | Threads, returning nodes, checkpoints and collections under many short jobs, and a cheaper benchmark |
 | [background-work](background-work.md) | One rule by which catching up, indexes, archiving and replays give way |
 | [crossings-at-the-leader](crossings-at-the-leader.md) | What a crossing costs the one thread that stamps it |

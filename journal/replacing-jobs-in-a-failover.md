@@ -8,7 +8,7 @@ Times are in ms, and the cores that the host took are in brackets. A probe kept 
 
 ## Result
 
-"After" also has [the pacing of bursts](jobs-give-way.md) and the cheaper benchmark below, which is no gain for users. Builds ran in turn. The first runs "after" went on to the checks, and passed.
+"After" also has [the pacing of bursts](jobs-give-way.md), which was later taken out, and the cheaper benchmark below, which is no gain for users. Builds ran in turn. The first runs "after" went on to the checks, and passed.
 
 | Worst class's route p99 | 00ee13eb | After | Submissions' p99 before; after |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 ## Waits
 
-These are single runs with five replicas on a quiet machine of 32 cores, in ms. "After" is `95c7dac7` with [a line](jobs-give-way.md) of 2 s and a probe, and passed all six checks. It has the hour's other changes too, among them a cheaper generator, which is no gain for users.
+These are single runs with five replicas on a quiet machine of 32 cores, in ms. "After" is `95c7dac7` with [a line](jobs-give-way.md) of 2 s and a probe, and passed all six checks. It has the hour's other changes too, among them a cheaper generator, which is no gain for users. The line was later taken out.
 
 | | 00ee13eb | After | After, without the line |
 |---|---|---|---|
@@ -16,7 +16,7 @@ These are single runs with five replicas on a quiet machine of 32 cores, in ms. 
 | Submissions' p99 | 2,121 | 1,512 | 1,016 |
 | Cores: nodes; generator | 18.1; 5.3 | 18.3; 4.4 | 18.2; 4.4 |
 
-The limit is [the stopped floor](floor.md), timed on another and crowded machine. Two more runs with other lengths of line had p99s of 68 and 85, so 53 is the good end.
+The limit is [the stopped floor](floor.md), timed on another and crowded machine. Two more runs with other lengths of line had p99s of 68 and 85, and three later ones 76 to 109, so 53 is the good end.
 
 **The limit for submissions is about 1.8 s, if routes are not to notice.** By the table below, a job adds 0.75 ms of work on a core of its own, so 11,900 take 9 s. The steady load keeps 22 of the 32 cores busy, and no run got more than 27.
 They take less than 1.8 s because batches grow as routes slow down. The [3 ms for a job](cost-of-a-job.md) that we had reckoned with include the packets and wake-ups of a machine with cores to spare.

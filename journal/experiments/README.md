@@ -88,6 +88,8 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [joined-watch-updates.patch](joined-watch-updates.patch) sends a watcher that is behind many epochs in one response. It [showed no sure gain](../at-the-limits.md#a-surges-ends-are-reported-late).
 
+[line-of-submissions.patch](line-of-submissions.patch) has gateways pace a burst of submissions while commits are late. It [gained nothing clear](../jobs-give-way.md), and applies to the commit that added it.
+
 [requests-spaced-by-their-queue.patch](requests-spaced-by-their-queue.patch) has a Go session send less often while its requests queue. It [saved no cores](../where-short-jobs-wait.md#what-was-made-cheaper), and applies to `a08c5e99`.
 
 [timeline-probe.patch](timeline-probe.patch) is no design, but a probe for `95c7dac7`. Its `probe.py` prints routes, stages, cores and collections for each tenth of a second of a benchmark, as in [where-short-jobs-wait](../where-short-jobs-wait.md).

@@ -31,7 +31,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/pki"
 	"github.com/reprise-grid/reprise/internal/platform/serving"
-	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // Config describes a gateway.
@@ -87,8 +86,6 @@ type Gateway struct {
 	programs *programs
 	known    *knownJobs
 	effects  effects
-	// jobLine has the calls that begin and finish jobs give way to the messages of running ones.
-	jobLine  *slack.Line
 	saving   savingControls
 	pauses   *pauses
 	lookUps  *lookUps
@@ -130,7 +127,6 @@ func Start(config Config) *Gateway {
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
 		memberships: newMemberships(), configured: config.Journals, closed: ctx.Done(),
 	}
-	g.jobLine = slack.NewLine(func() bool { return g.uplink.RoutesLate() })
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
 	g.tokens = access.NewTokens(config.Bootstrap, config.withLostRevocations(g.tokenLoader()))
 	g.tokens.Refused, g.trail = noteRefusal, access.NewTrail(ctx, g.log)

@@ -153,8 +153,6 @@ func (g *Gateway) Cancel(ctx context.Context, r *connect.Request[reprisev1.Cance
 func (g *Gateway) Finish(ctx context.Context, r *connect.Request[reprisev1.FinishRequest]) (*connect.Response[reprisev1.FinishResponse], error) {
 	if err := g.door.spend(access.CallerOf(ctx), controls, 1, 0); err != nil {
 		return nil, err
-	} else if err := g.jobLine.Enter(ctx, access.CallerOf(ctx).User); err != nil {
-		return nil, err
 	}
 	job, err := g.change(ctx, r.Msg.Job, &journalpb.Control{Kind: &journalpb.Control_Finish{Finish: r.Msg.Job}})
 	return respond(&reprisev1.FinishResponse{Job: job}, err)

@@ -31,8 +31,6 @@ func (g *Gateway) Submit(ctx context.Context, r *connect.Request[reprisev1.Submi
 		return nil, invalid("helps cannot be set in a submission; call StartHelper, or use reprise.map")
 	} else if r.Msg.GetSpec().GetArray().GetRetryOf() != 0 {
 		return nil, invalid("retry_of cannot be set in a submission; call RetryArray, or use `reprise retry`")
-	} else if err := g.jobLine.Enter(ctx, access.CallerOf(ctx).User); err != nil {
-		return nil, err
 	}
 	return g.submit(ctx, r.Msg, r.Header().Get(NewSinceHeader), nil)
 }

@@ -182,9 +182,7 @@ type OfferReply struct {
 	// With STATUS_INVALID: only the results for this cell are refused. The sender may offer their numbers again without them.
 	RefusedCell uint64 `protobuf:"varint,22,opt,name=refused_cell,json=refusedCell,proto3" json:"refused_cell,omitempty"`
 	// With STATUS_BACKLOG: for some cells, the number of the first message that was refused.
-	Backlogged map[uint64]uint64 `protobuf:"bytes,23,rep,name=backlogged,proto3" json:"backlogged,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// With STATUS_SAVED, from the control lane: running jobs' messages are late during a burst of requests, so calls that begin or finish jobs should give way.
-	RoutesLate    bool `protobuf:"varint,720,opt,name=routes_late,json=routesLate,proto3" json:"routes_late,omitempty"`
+	Backlogged    map[uint64]uint64 `protobuf:"bytes,23,rep,name=backlogged,proto3" json:"backlogged,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,13 +299,6 @@ func (x *OfferReply) GetBacklogged() map[uint64]uint64 {
 		return x.Backlogged
 	}
 	return nil
-}
-
-func (x *OfferReply) GetRoutesLate() bool {
-	if x != nil {
-		return x.RoutesLate
-	}
-	return false
 }
 
 // To a lane's replicas.
@@ -2128,7 +2119,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\x06inputs\x18\x02 \x01(\fR\x06inputs\x12\x16\n" +
 	"\x06sender\x18\v \x01(\tR\x06sender\x12\x18\n" +
 	"\aholders\x18\n" +
-	" \x03(\rR\aholdersJ\x04\b\x03\x10\x04\"\x97\x05\n" +
+	" \x03(\rR\aholdersJ\x04\b\x03\x10\x04\"\xf5\x04\n" +
 	"\n" +
 	"OfferReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
@@ -2144,9 +2135,7 @@ const file_reprise_mesh_v1_edge_proto_rawDesc = "" +
 	"\frefused_cell\x18\x16 \x01(\x04R\vrefusedCell\x12K\n" +
 	"\n" +
 	"backlogged\x18\x17 \x03(\v2+.reprise.mesh.v1.OfferReply.BackloggedEntryR\n" +
-	"backlogged\x12 \n" +
-	"\vroutes_late\x18\xd0\x05 \x01(\bR\n" +
-	"routesLate\x1a=\n" +
+	"backlogged\x1a=\n" +
 	"\x0fBackloggedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x90\x01\n" +

@@ -1603,9 +1603,7 @@ type LaneReport struct {
 	// How long new work waits for its workers, in nanoseconds.
 	WorkersLag int64 `protobuf:"varint,174,opt,name=workers_lag,json=workersLag,proto3" json:"workers_lag,omitempty"`
 	// How many workers run its copies.
-	Workers uint32 `protobuf:"varint,340,opt,name=workers,proto3" json:"workers,omitempty"`
-	// Its commits take clearly longer than usual.
-	Late          bool `protobuf:"varint,720,opt,name=late,proto3" json:"late,omitempty"`
+	Workers       uint32 `protobuf:"varint,340,opt,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,13 +1755,6 @@ func (x *LaneReport) GetWorkers() uint32 {
 		return x.Workers
 	}
 	return 0
-}
-
-func (x *LaneReport) GetLate() bool {
-	if x != nil {
-		return x.Late
-	}
-	return false
 }
 
 // To the control lane's replicas: from each of them every second, and from other nodes with their status.
@@ -2000,7 +1991,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xc9\x04\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xb4\x04\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -2023,8 +2014,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12 \n" +
 	"\vworkers_lag\x18\xae\x01 \x01(\x03R\n" +
 	"workersLag\x12\x19\n" +
-	"\aworkers\x18\xd4\x02 \x01(\rR\aworkers\x12\x13\n" +
-	"\x04late\x18\xd0\x05 \x01(\bR\x04late\"\xbd\x01\n" +
+	"\aworkers\x18\xd4\x02 \x01(\rR\aworkers\"\xbd\x01\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +

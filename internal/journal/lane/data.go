@@ -60,8 +60,6 @@ type progress struct {
 	mebibytes int64
 	// lag is that of the workers, in whole epochs.
 	lag time.Duration
-	// late says that commits take longer than usual.
-	late bool
 }
 
 func newDataDuties(l *Lane, offers actor.Env, writer *logbook.Writer) *dataDuties {
@@ -227,7 +225,7 @@ func (d *dataDuties) progress() progress {
 	books := d.log.Ledger
 	return progress{
 		d.crew.WakeSoon || d.writer.Busy(), min(books.Verified, d.crew.Settled()), min(books.Verified, books.Seal.Settled), d.crew.Placement.Bytes() >> 20,
-		d.desk.WorkersLag().Truncate(logbook.DefaultEpoch), d.writer.Late(),
+		d.desk.WorkersLag().Truncate(logbook.DefaultEpoch),
 	}
 }
 
@@ -240,7 +238,7 @@ func (d *dataDuties) report(only model.NodeID) {
 		CellBytes: uint64(d.crew.Placement.Bytes()), InputsSinceCheckpoint: d.work.since(d.log.Ledger.CheckpointTime, d.log.Ledger.Inputs+d.log.Ledger.Crossings),
 		Epoch: uint64(d.log.Ledger.Seal.Epoch), ShorthandedMillicores: uint32(d.crew.ShorthandedMillicores),
 		Bytes: d.log.Ledger.Bytes, Millicores: uint32(d.crew.Millicores), Cells: uint32(d.crew.Placement.Cells()), Crew: d.crew.Roll(),
-		WorkersLag: int64(d.desk.WorkersLag()), Workers: uint32(d.crew.Placement.Seated()), Late: d.reported.late,
+		WorkersLag: int64(d.desk.WorkersLag()), Workers: uint32(d.crew.Placement.Seated()),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.log.Ledger.Balance(epoch))

@@ -296,7 +296,7 @@ func (p *Producer) answered(lane model.LaneID, s *stream, reply *meshpb.OfferRep
 			s.guessAt, s.guessWait = 0, 0
 		}
 		if o.request != nil {
-			o.request.Repeated, o.request.RoutesLate = reply.Repeated, reply.RoutesLate
+			o.request.Repeated = reply.Repeated
 			stages.Request.Took(s.progressAt - o.closedAt)
 		} else if p.env.Self().Node.Role() == model.Journal && lane != model.ControlLane {
 			stages.Crossing.Took(s.progressAt - o.closedAt)

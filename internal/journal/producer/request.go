@@ -81,8 +81,8 @@ type Request struct {
 	// Done is called once: with an epoch that no saved input lies after, or with an error, or for a BacklogError with both.
 	// It must not block, or use the producer.
 	Done func(model.Epoch, error)
-	// Repeated is set before Done if the lane had some of the inputs already, and RoutesLate if it has said that.
-	Repeated, RoutesLate bool
+	// Repeated is set before Done if the lane had some of the inputs already.
+	Repeated bool
 
 	began time.Duration
 }

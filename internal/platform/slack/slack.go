@@ -6,7 +6,6 @@
 package slack
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -24,9 +23,6 @@ const (
 
 // Gauge tells whether one kind of the foreground's waits is late. The zero value is ready.
 type Gauge struct {
-	// These replace Period and margin, if they are set.
-	Every, Margin time.Duration
-
 	sum, usual, since time.Duration
 	count             int64
 	late              bool
@@ -38,12 +34,12 @@ func (g *Gauge) Note(sum time.Duration, count int64) { g.sum, g.count = g.sum+su
 // Late judges the last period that has ended. A foreground that has hardly waited, as in an idle cluster, is not late.
 func (g *Gauge) Late(now time.Duration) bool {
 	passed := now - g.since
-	if passed < cmp.Or(g.Every, Period) {
+	if passed < Period {
 		return g.late
 	}
 	if g.late = false; g.count > 0 {
 		mean := g.sum / time.Duration(g.count)
-		g.late = mean > max(2*g.usual, g.usual+cmp.Or(g.Margin, margin)) && g.sum > passed/4
+		g.late = mean > max(2*g.usual, g.usual+margin) && g.sum > passed/4
 		// The usual wait falls quickly, so that a bad stretch does not excuse the next.
 		follows := usualAfter
 		if mean < g.usual {

@@ -64,8 +64,6 @@ func (u *Uplink) OfferOn(ctx context.Context, terms Terms, inputs map[model.Lane
 		request.Done = func(epoch model.Epoch, err error) {
 			if lane != model.ControlLane {
 				u.departures.ended()
-			} else if err == nil {
-				u.routesLate.Store(request.RoutesLate)
 			}
 			s.results <- result{lane, Saved{epoch, epoch, request.Repeated}, err}
 		}
@@ -106,6 +104,3 @@ func (s *Saving) Wait(ctx context.Context) (all Saved, _ error) {
 func (u *Uplink) SaveControls(ctx context.Context, packed []byte) (Saved, error) {
 	return u.Offer(ctx, map[model.LaneID][]byte{model.ControlLane: packed}).Wait(ctx)
 }
-
-// RoutesLate reports whether running jobs' messages were late, beside a burst of requests, when the control lane last saved an input of this node's.
-func (u *Uplink) RoutesLate() bool { return u.routesLate.Load() }

@@ -41,7 +41,6 @@ type Uplink struct {
 	awaiting awaiting
 
 	departures departures
-	routesLate atomic.Bool
 }
 
 // Start spawns the actor at PortGateway. tokensChanged must not block.

@@ -16,7 +16,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // Desk answers a lane's offers for one term.
@@ -37,9 +36,6 @@ type Desk struct {
 
 	// Backlogs rations client messages.
 	Backlogs ceilings.Backlogs
-	// RoutesLate is passed on to those whose offers are saved, during a burst of requests.
-	RoutesLate bool
-	bursts     slack.Bursts
 }
 
 // Room says which jobs there is memory for. A data lane has none.
@@ -197,7 +193,6 @@ func (d *Desk) admit(o *offer, passing bool) (work int, whole bool) {
 	work, reply := d.admitInputs(o, most)
 	if o.class == starts || o.class == changes {
 		work = o.work
-		d.bursts.Note(d.env.Uptime(), 1)
 	}
 	w.add(position, work, passing, d.env.Uptime())
 	if reply == nil {
@@ -248,7 +243,6 @@ func (d *Desk) admitInputs(o *offer, most int) (work int, _ *meshpb.OfferReply) 
 		epoch++
 	}
 	reply := &meshpb.OfferReply{Epoch: uint64(epoch), Repeated: repeated, Gap: int64(d.writer.OfferGap(o.from)), Backlogged: backlogged}
-	reply.RoutesLate = d.RoutesLate && d.bursts.Now(d.env.Uptime())
 	if backlogged != nil {
 		reply.Status = meshpb.OfferReply_STATUS_BACKLOG
 	}

@@ -414,20 +414,3 @@ func TestANewcomerWhoFindsThePassFullTakesItOnceItClears(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAnswerSaysThatRoutesAreLateOnlyDuringABurst(t *testing.T) {
-	r := newRig(model.ControlLane, 0)
-	for _, c := range []struct {
-		late, said      bool
-		epochs, inEpoch int
-	}{{false, false, 10, 10}, {true, true, 10, 10}, {true, false, 400, 10}, {true, true, 10, 20}} {
-		r.RoutesLate = c.late
-		for range c.epochs {
-			r.seal(0)
-			r.flood("ada", c.inEpoch)
-		}
-		if answers := r.writer.Unanswered(); answers[len(answers)-1].Message.(*meshpb.OfferReply).RoutesLate != c.said {
-			t.Errorf("after %+v, it says otherwise", c)
-		}
-	}
-}

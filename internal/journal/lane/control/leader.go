@@ -142,9 +142,7 @@ func (c *Leader) Flush() (wakeAt time.Duration) {
 	}
 	c.extendChain()
 	c.sealIfDue()
-	lag, late := c.workersLag()
-	c.desk.RoutesLate = late
-	c.desk.Pace(uint64(c.executed()), lag)
+	c.desk.Pace(uint64(c.executed()), c.workersLag())
 	return 0
 }
 

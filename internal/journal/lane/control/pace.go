@@ -11,9 +11,8 @@ import (
 type pace struct {
 	// grids has the epoch that each other node's grid has executed.
 	grids map[model.NodeID]model.Epoch
-	// lag is the workers', as of the seal of lagEpoch. late says that routes were then slower than usual.
+	// lag is the workers', as of the seal of lagEpoch.
 	lag      time.Duration
-	late     bool
 	lagEpoch model.Epoch
 }
 
@@ -36,22 +35,19 @@ func (c *Leader) executed() model.Epoch {
 	return second
 }
 
-// workersLag returns that of the median lane, and whether most lanes' routes are late. One that is silent or swamped holds up no start in the others.
-func (c *Leader) workersLag() (_ time.Duration, late bool) {
+// workersLag returns that of the median lane. One that is silent or swamped holds up no start in the others.
+func (c *Leader) workersLag() time.Duration {
 	if p := &c.pace; p.lagEpoch != c.writer.Epoch {
 		var lags []time.Duration
-		lateLanes := 0
 		for _, r := range c.standby.reports {
 			if r != nil && c.env.Uptime()-r.at <= crewLife {
-				if lags = append(lags, time.Duration(r.WorkersLag)); r.Late {
-					lateLanes++
-				}
+				lags = append(lags, time.Duration(r.WorkersLag))
 			}
 		}
-		if p.lag, p.late, p.lagEpoch = 0, 2*lateLanes > len(lags), c.writer.Epoch; len(lags) > 0 {
+		if p.lag, p.lagEpoch = 0, c.writer.Epoch; len(lags) > 0 {
 			slices.Sort(lags)
 			p.lag = lags[(len(lags)-1)/2]
 		}
 	}
-	return c.pace.lag, c.pace.late
+	return c.pace.lag
 }

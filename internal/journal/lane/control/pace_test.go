@@ -31,16 +31,3 @@ func TestALeaderWhoseGridHasStoppedGoesByTheOthersDigestsBeforeTheSwitch(t *test
 		t.Errorf("the leader goes by epoch %d", c.executed())
 	}
 }
-
-func TestRoutesAreLateOnceMostLanesSaySo(t *testing.T) {
-	c, env := smallLeader()
-	for i, lanes := range [][3]bool{{}, {true}, {true, true}, {}} {
-		c.standby.reports, c.writer.Epoch = nil, c.writer.Epoch+1
-		for _, late := range lanes {
-			c.standby.reports = append(c.standby.reports, &laneReport{&meshpb.LaneReport{Late: late}, env.Clock})
-		}
-		if _, late := c.workersLag(); late != (i == 2) {
-			t.Errorf("with %v, late is %t", lanes, late)
-		}
-	}
-}

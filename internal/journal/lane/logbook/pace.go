@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/platform/slack"
 )
 
 // A lane's cost follows its packets, so one rule spaces them all. The lane has a beat, in which the leader proposes one entry,
@@ -36,8 +35,6 @@ const (
 	distantEntries = 112
 	// A producer has at most 128 offers unanswered, each for two commits' time, so it may make only so many in one.
 	offersPerCommit = 48
-	// Commits that take lateCommit longer than usual are worth holding up submissions for.
-	lateCommit = 5 * time.Millisecond
 )
 
 // pace is a leader's measure of its lane's load.
@@ -47,8 +44,6 @@ type pace struct {
 	usual  time.Duration
 	floors [2]time.Duration
 	ticks  int
-	// commits compares their times with those of the last half minute.
-	commits slack.Gauge
 	// bytes have been proposed since the last tick, and load in the one before.
 	bytes, load int
 	// fastest is that commit since the last tick, or 0, and standing is that of the one before.
@@ -61,7 +56,6 @@ type pace struct {
 
 func newPace(lane model.LaneID) pace {
 	p := pace{least: shortestBeat, floors: [2]time.Duration{time.Hour, time.Hour}, heard: map[model.NodeID]struct{}{}}
-	p.commits = slack.Gauge{Every: slack.LinePeriod, Margin: lateCommit}
 	if lane == model.ControlLane {
 		p.least = controlBeat
 	}
@@ -69,7 +63,6 @@ func newPace(lane model.LaneID) pace {
 }
 
 func (p *pace) committed(took time.Duration) {
-	p.commits.Note(took, 1)
 	p.usual += (took - p.usual) / 16
 	p.floors[0], p.fastest = min(p.floors[0], took), min(cmp.Or(p.fastest, took), took)
 }

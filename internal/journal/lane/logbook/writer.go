@@ -121,9 +121,6 @@ func (w *Writer) CommitTimes() (fastest, usual time.Duration) {
 	return min(w.pace.floor(), w.pace.usual), w.pace.usual
 }
 
-// Late reports whether commits have just taken clearly longer than usual.
-func (w *Writer) Late() bool { return w.pace.commits.Late(w.env.Uptime()) }
-
 // OfferGap counts a node among the lane's producers, and returns how far apart its offers should be.
 func (w *Writer) OfferGap(of actor.Addr) time.Duration {
 	w.pace.offered(of.Node)

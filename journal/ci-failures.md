@@ -32,3 +32,11 @@ It passed in 999 s, and in 980 s on another machine. A further run of the tests 
 |---|---|
 | `test_a_resume_gets_the_same_versions_on_another_runner_and_by_hand` | The test looks for a runner among all processes. `psutil` caches those by id, and the ids had wrapped round, so it gave an ended process for the runner. The cache is now cleared first. |
 | `test_an_arrays_members_share_one_installation_and_its_versions` | It timed out, probably since the runner that the other test had failed to stop took its jobs. |
+
+## 5b46c24b: its real half failed, in 25 minutes
+
+It shared the machine with testers, the cases and 5,000 seeds, at a load average of up to 360.
+
+| Test | Cause |
+|---|---|
+| `test_a_script_survives_a_fault_at_any_moment`, one trial of 200 | The script took 69 s, and so outlasted its turn of 60 s. The turn's end cut off one command, and the session tried it again, as the manual says. The job's log has that one retry, and the device's record that one repeat. The test allows none, and is unchanged. It can recur only if a trial takes a minute. |

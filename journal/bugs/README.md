@@ -17,6 +17,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/api/access`
 
+- [A crash lost the summary of reads](a-crash-lost-the-summary-of-reads.md)
 - [A job's token could act as its owner](a-jobs-token-could-act-as-its-owner.md)
 - [A node without a majority took two seconds to refuse](a-refusal-took-two-seconds.md)
 - [A removed runner read and cancelled new jobs](a-removed-runner-read-new-jobs.md)
@@ -28,7 +29,9 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A call and its retry differed if a service passed the address on](an-address-passed-on-by-a-service.md)
 - [A call got the reply to another job's message](a-call-got-another-jobs-reply.md)
 - [A called service was not heard, and then an uncalled one was](a-shared-service-is-not-heard.md)
+- [A dependent's results counted as its arguments](a-dependents-results-counted-as-arguments.md)
 - [A failed look-up passed for a refusal](a-failed-look-up-passed-for-a-refusal.md)
+- [A flood got its sender's other calls refused](a-flood-got-its-senders-other-calls-refused.md)
 - [A job could not be continued once its project was gone](a-continuation-named-a-lost-project.md)
 - [A job that was shared with a project was not kept for its continuation](a-job-shared-with-a-project-was-not-kept-for-its-continuation.md)
 - [A lagging node showed an ended job as running](a-lagging-node-showed-an-ended-job-as-running.md)
@@ -69,6 +72,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [An ended job's services went unheard](an-ended-jobs-services-went-unheard.md)
 - [An expired caller ended a stream of replies](an-expired-caller-ended-a-stream-of-replies.md)
 - [An operator's act bore no name](an-operators-act-bore-no-name.md)
+- [An unshare did not say that it was unarchived](an-unshare-did-not-say-that-it-was-unarchived.md)
 - [An upgrade read as a recovery](an-upgrade-read-as-a-recovery.md)
 - [Answers that nobody read](unread-answers.md)
 - [Compressed logins starved a node](compressed-logins-starved-a-node.md)
@@ -82,6 +86,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Replies vanished while a job was unshared](replies-vanished-while-a-job-was-unshared.md)
 - [Retries that returned another reply, or none](retries-with-another-reply.md)
 - [Schedules, shares and quotas outlasted the grace](schedules-and-shares-outlasted-the-grace.md)
+- [Small inputs decoded to gigabytes](small-inputs-decoded-to-gigabytes.md)
 - [Stale word of the lanes called a job running](stale-word-called-a-job-running.md)
 - [The page's search took a field for a name](the-page-took-a-field-for-a-name.md)
 - [The retry of a dependent needed its source](a-dependents-retry-needed-its-source.md)
@@ -146,6 +151,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/core/cell`
 
+- [A bad call ended a busy service](a-bad-call-ended-a-busy-service.md)
 - [A caller made a service too large to undo](a-caller-made-a-service-too-large-to-undo.md)
 - [A caller's flood ended a service](a-callers-flood-ended-a-service.md)
 - [A checkpoint after a long top level](checkpoint-after-a-long-top-level.md)
@@ -174,6 +180,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A group that fails together](group-that-fails-together.md)
 - [A late fault reached a cancelled dependent](a-late-fault-reached-a-cancelled-dependent.md)
 - [A later field in an old journal](later-fields-in-an-old-journal.md)
+- [A leaver's schedule ran for ever](a-leavers-schedule-ran-for-ever.md)
 - [A loaded grid differed from the one that saved it](a-loaded-grid-differed.md)
 - [A long booking was lost at an agent's restart](a-long-booking-was-lost-at-a-restart.md)
 - [A loss left submitted scripts waiting for ever](a-loss-left-scripts-waiting.md)
@@ -223,7 +230,10 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [An agent ignored a step of time that came behind a gap](a-step-of-time-behind-a-gap.md)
 - [An agent kept each released window until its booked end](released-windows-kept.md)
 - [An agent that slept ran windows that were long over](agent-that-slept.md)
+- [Commands ran after they were cancelled](cancelled-commands-ran.md)
+- [Results were lost while they were being passed on](an-outage-overtook-returned-results.md)
 - [The largest settings and outcome stopped the agent](largest-settings-stop-agent.md)
+- [Time that was lost to a drain, or inside a sweep, was charged](time-lost-to-a-drain-was-charged.md)
 - [Whether the last command had failed was lost](a-verdict-on-the-last-command-was-lost.md)
 
 ## `internal/device/analog`
@@ -271,6 +281,8 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/exec/gridhost`
 
 - [A planned change of agent killed work](a-planned-change-of-agent-killed-work.md)
+- [A second start evicted a holder behind a cut link](a-second-start-evicted-a-holder-behind-a-cut-link.md)
+- [A takeover did not happen, or did harm by waiting](a-takeover-stalled.md)
 
 ## `internal/exec/worker`
 
@@ -286,6 +298,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/history/archive`
 
 - [A bucket's conditions and versions were taken on trust](a-bucket-was-taken-on-trust.md)
+- [A bucket's suspended versions stayed unannounced](suspended-versions-stayed-unannounced.md)
 - [A client that met a starting node could not submit without the archive](a-client-never-learned-the-time.md)
 - [A cluster was never healthy after a partial restore](a-partial-restore-was-never-healthy.md)
 - [A damaged newest segment stopped the archive](a-damaged-newest-segment-stopped-the-archive.md)
@@ -299,6 +312,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A loss that was accepted in error could leave the best log out](loss-accepted-in-error.md)
 - [A lost notice stayed lost](a-lost-notice-stayed-lost.md)
 - [A new archive was at once the only copy](a-new-archive-was-the-only-copy.md)
+- [A node that was cut off silenced the archive's alert](a-cut-off-node-silenced-the-archives-alert.md)
 - [A node took another cluster's history from a wrong mount](a-node-took-another-clusters-history.md)
 - [A notice called a revoked token valid](a-notice-called-a-revoked-token-valid.md)
 - [A recovered lane was never archived again](a-recovered-lane-was-never-archived.md)
@@ -311,6 +325,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A remount deleted held files](a-remount-deleted-held-files.md)
 - [A restore and a recovery missed the archive's notices](a-restore-and-a-recovery-missed-notices.md)
 - [A restore asked for `--partial`, and then called the archive empty](a-partial-restore-called-the-archive-empty.md)
+- [A restore gave up inputs unasked](a-restore-gave-up-inputs-unasked.md)
 - [A restore left no operator](a-restore-left-no-operator.md)
 - [A restore let revoked keys and removed nodes back in](restore-forgot-refusals.md)
 - [A restore missed no file of the last release](a-restore-missed-no-file-of-the-last-release.md)
@@ -338,6 +353,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [One missing receipt cut the archive short](missing-receipt-cut-the-archive.md)
 - [Reading an archived stripe copied it again for each block](reading-a-stripe-copied-it-for-each-block.md)
 - [SeaweedFS lost its port](seaweedfs-lost-its-port.md)
+- [The check of an archive missed no tail](the-check-of-an-archive-missed-no-tail.md)
 - [The check of an archive passed a damaged tail](the-check-of-an-archive-passed-a-damaged-tail.md)
 - [The check of an archive passed one that could not be restored](archive-check-missed-damage.md)
 - [The horizon deleted an abandoned stall](the-horizon-deleted-an-abandoned-stall.md)
@@ -377,6 +393,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/history/files`
 
+- [A burst of small files held back a lane's archive](a-burst-of-small-files-held-back-a-lane.md)
 - [A file was missed on its way to the archive](file-missed-between-nodes-and-archive.md)
 - [A full quota hid which of a cancelled script's files were lost](a-full-quota-hid-which-files-were-lost.md)
 - [A partial restore did not name a lost file](a-partial-restore-did-not-name-a-lost-file.md)
@@ -441,6 +458,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/history/search`
 
 - [A script's text item became a number](a-scripts-text-item-became-a-number.md)
+- [A script's word was found only as a number](a-scripts-word-was-found-only-as-a-number.md)
 - [A search for two devices found no job](two-devices-found-no-job.md)
 - [A search missed a script's `.001`](a-search-missed-a-scripts-number.md)
 - [A search missed lists and objects](a-search-missed-lists-and-objects.md)
@@ -463,6 +481,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A late worker kept copies beside idle ones](a-late-worker-kept-copies-beside-idle-ones.md)
 - [A leader committed an entry that its ledger refused](leader-committed-what-its-ledger-refused.md)
 - [A newcomer missed the pass](a-newcomer-missed-the-pass.md)
+- [A quick repeat showed an ended job as running](a-quick-repeat-showed-an-ended-job-as-running.md)
 - [A reply that one worker withheld was neither passed nor told](a-reply-that-one-worker-withheld.md)
 - [A shrunken window shut out newcomers](a-shrunken-window-shut-out-newcomers.md)
 - [A slow worker could fall two laps behind](two-laps-behind.md)
@@ -528,6 +547,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A lane was added without its third zone](a-lane-was-added-without-its-third-zone.md)
 - [A late `cluster revoke` made a revoked key valid again](a-late-revoke-revived-a-key.md)
 - [A removal gave up files at a reboot](a-removal-gave-up-files-at-a-reboot.md)
+- [A removed machine joined again](a-removed-machine-joined-again.md)
 - [A replica whose disk hung counted as healthy](a-hung-disk-counted-as-healthy.md)
 - [One full disk kept a dead node from being replaced](a-full-disk-kept-a-dead-node.md)
 - [Zones were not mended after a node's death](zones-were-not-mended-after-a-death.md)
@@ -578,6 +598,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/lab/lineages`
 
+- [A recovery asked for digests that were gone](a-recovery-asked-for-digests-that-were-gone.md)
 - [A recovery cut a lane at a segment's end](a-lane-was-cut-at-a-segments-end.md)
 - [A restore named a hash that its log lacked](a-restore-named-a-hash-that-its-log-lacked.md)
 - [A worker went back to a lineage that a recovery had replaced](a-worker-went-back-to-a-replaced-lineage.md)
@@ -593,12 +614,14 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A cancelled job never ended on full disks](cancelled-job-never-ended.md)
 - [A checkpoint rested on one worker's word](a-checkpoint-on-one-workers-word.md)
 - [A checkpoint was named after its holders had left](checkpoint-named-after-its-holders-left.md)
+- [A checkpoint within a stall voided its backup](a-checkpoint-within-a-stall-voided-its-backup.md)
 - [A command could run again after a recovery or a restore](command-runs-again-after-a-recovery.md)
 - [A command ran twice](command-runs-twice.md)
 - [A command started outside its window](command-outside-its-window.md)
 - [A copy that had gone back never caught up](a-copy-that-had-gone-back-never-caught-up.md)
 - [A deaf follower stayed an agent's way](a-deaf-follower-stayed-an-agents-way.md)
 - [A flipped constant outlived every new start of its copy](a-flipped-constant-outlived-its-copy.md)
+- [A lane with only timers cost the others a stall](a-lane-with-only-timers-cost-the-others-a-stall.md)
 - [A lane's outage withheld queued commands](a-lanes-outage-withheld-commands.md)
 - [A leap of time let two agents drive one device](a-leap-of-time-let-two-agents-drive-one-device.md)
 - [A long stall of a lane cost windows, with no fault](long-stall-costs-windows.md)
@@ -739,6 +762,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A script was refused for its first line](a-script-was-refused-for-its-first-line.md)
 - [A script's continuation for another device stayed on the old one](a-continuation-stayed-on-the-old-device.md)
 - [A set-back script continued twice](a-set-back-script-continued-twice.md)
+- [Printed lines swelled a runner](printed-lines-swelled-a-runner.md)
 
 ## `internal/script/process`
 
@@ -755,6 +779,9 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 - [A changed file passed for the first one](a-changed-file-passed-for-the-first.md)
 - [A folder that was renamed and back vanished](a-folder-renamed-and-back-vanished.md)
+- [A large mapped file in memory passed for unchanged](a-large-mapped-file-in-memory-passed-for-unchanged.md)
+- [A later job was blamed for a monitor's log](a-later-job-was-blamed-for-a-monitors-log.md)
+- [A lease on a large file failed a program's open](a-lease-on-a-large-file-failed-a-programs-open.md)
 - [A missed file admitted its namesakes](a-missed-file-admitted-its-namesakes.md)
 - [A program's output was dropped in silence](a-programs-output-was-dropped.md)
 - [A resume's copy cost a user her files](a-resumes-copy-cost-a-user-her-files.md)
@@ -762,10 +789,12 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A script that only queried a database cost it 50 rows](a-query-cost-a-database-its-rows.md)
 - [A script that pruned the cache deleted the user's project](pruning-the-cache-deleted-a-project.md)
 - [A script's files lost their times](a-script-lost-its-files-times.md)
+- [A start that was cut off, with another cache, wrote on](a-cut-off-start-with-another-cache-wrote-on.md)
 - [A superseded start wrote on](a-superseded-start-wrote-on.md)
 - [Files were deleted with a resume's copy](files-were-deleted-with-a-resumes-copy.md)
 - [Publishing undid the user's changes](publishing-undid-the-users-changes.md)
 - [Publishing wrote into a backup of hard links](publishing-wrote-into-a-backup.md)
+- [Rotated repositories lost their `.git`](rotated-repositories-lost-their-git.md)
 
 ## `provider`
 
@@ -795,6 +824,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A backend that was forked unasked gave wrong shots, or hung](a-backend-forked-unasked.md)
 - [A booking overrode a run's needs](a-booking-overrode-a-runs-needs.md)
 - [A booking that had moved grew when it took its rest](a-moved-booking-grew.md)
+- [A breakpoint missed spawned workers](a-breakpoint-missed-spawned-workers.md)
 - [A busy second used up a command's three tries](short-turns-used-up-a-commands-tries.md)
 - [A cancelled script lost its files](a-cancelled-script-lost-its-files.md)
 - [A changed input did not interrupt](a-changed-input-did-not-interrupt.md)
@@ -805,6 +835,8 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A command that never began was unknown](a-command-that-never-began-was-unknown.md)
 - [A command that never ended left its device up and useless](command-keeps-its-device.md)
 - [A connection ignored its timeout while nothing was verified](python-timeout-while-unverified.md)
+- [A continuation doubled rows in silence](a-continuation-doubled-rows-in-silence.md)
+- [A continued script was late for its own booking](a-continued-script-was-late-for-its-booking.md)
 - [A controlled custom gate passed for the standard one of its name](a-controlled-gate-passed-for-a-standard-one.md)
 - [A controlled gate of a library class passed for a standard gate](a-library-gate-passed-for-another.md)
 - [A controlled subclass ran as a standard gate](a-controlled-subclass-ran-as-a-standard-gate.md)
@@ -826,12 +858,15 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A helper wrote a table's header again](a-helper-wrote-a-tables-header-again.md)
 - [A helper's `set_result` was dropped](a-helpers-result-was-dropped.md)
 - [A helper's call built on a rejected one](a-helpers-call-built-on-a-rejected-one.md)
+- [A job that the vendor had forgotten blocked its device](a-forgotten-job-blocked-its-device.md)
 - [A job's inputs had bare circuits](a-jobs-inputs-had-bare-circuits.md)
 - [A job's reader could test guesses at a private file](a-reader-could-guess-a-private-file.md)
+- [A job's readers got every file that it wrote](a-jobs-readers-got-every-file-that-it-wrote.md)
 - [A joint booking was found again as its first device](session-joint-ids.md)
 - [A killed `submit` left part of its batch running](a-killed-submit-left-part-of-its-batch.md)
 - [A large outcome ended its session](a-large-outcome-ended-its-session.md)
 - [A long item could not start](a-long-item-could-not-start.md)
+- [A mended exception shifted a script's requests](a-mended-exception-shifted-a-scripts-requests.md)
 - [A metric's CSV stopped at 100 jobs](a-metrics-csv-stopped-at-100-jobs.md)
 - [A moved file was read unnamed](a-moved-file-was-read-unnamed.md)
 - [A moved folder passed for a new one](a-moved-folder-passed-for-a-new-one.md)
@@ -850,7 +885,9 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A pool that does not fork could not be given a job](python-pickled-handles.md)
 - [A private run joined a shared booking](a-private-run-joined-a-shared-booking.md)
 - [A process pool's callbacks overlapped](a-process-pools-callbacks-overlapped.md)
+- [A program began in the crash's folder](a-program-began-in-the-crashs-folder.md)
 - [A program's file cost a step its result](a-programs-file-cost-a-step-its-result.md)
+- [A program's unrecorded file went unmentioned](a-programs-unrecorded-file-went-unmentioned.md)
 - [A pub named other pubs' settings and devices](a-pub-named-other-pubs-settings.md)
 - [A queued batch could not be told from a mistyped one](queued-batches-could-not-be-told-from-mistyped-ones.md)
 - [A reader could not continue a project's script](a-reader-could-not-continue-a-script.md)
@@ -863,6 +900,8 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A repeated `submit` called its job cancelled](a-repeated-submit-called-its-job-cancelled.md)
 - [A reply from another part made a Python connection drop replies](python-reply-from-another-part.md)
 - [A repository stayed behind when a resume moved its folder](a-repository-stayed-behind-in-a-resume.md)
+- [A rerun left out what steps had emitted](a-rerun-left-out-what-steps-emitted.md)
+- [A rerun of another's script had no limits](a-rerun-of-anothers-script-had-no-limits.md)
 - [A rerun's sandbox had no locks](a-reruns-sandbox-had-no-locks.md)
 - [A restart threw shots away for nothing](a-restart-threw-shots-away-for-nothing.md)
 - [A restarted agent could meet equipment that was still at work](a-restart-met-running-equipment.md)
@@ -871,6 +910,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A resume deleted a file's only copy](a-resume-deleted-a-files-only-copy.md)
 - [A resume destroyed another job's writes](a-resume-destroyed-another-jobs-writes.md)
 - [A resume doubled rows behind a link](a-resume-doubled-rows-behind-a-link.md)
+- [A resume doubled rows in another folder](a-resume-doubled-rows-in-another-folder.md)
 - [A resume lost or doubled skipped steps' rows](a-resume-lost-or-doubled-skipped-steps-rows.md)
 - [A resume overwrote an input that its job had updated](a-resume-overwrote-the-jobs-own-input.md)
 - [A resume probed the crash's files](a-resume-probed-the-crashs-files.md)
@@ -923,6 +963,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A stated start was refused as late after an idle epoch](a-first-release-booking-was-refused-as-late.md)
 - [A status did not equal its name](a-status-did-not-equal-its-name.md)
 - [A step returned a copy of the script's object](a-step-returned-a-copy-of-the-scripts-object.md)
+- [A step with scratch files lost its result to random names](a-step-with-scratch-files-lost-its-result-to-random-names.md)
 - [A step's entry held the user's token](a-steps-entry-held-the-users-token.md)
 - [A step's view became a copy](a-steps-view-became-a-copy.md)
 - [A stopped Python provider gave commands no time](a-stopped-python-provider-gave-commands-no-time.md)
@@ -942,12 +983,14 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A vendor's results went to the wrong circuits, and lost their order](a-vendors-results-were-taken-on-trust.md)
 - [An agent outlived its provider](an-agent-outlived-its-provider.md)
 - [An analog stream could not be joined, or came back empty](an-analog-stream-could-not-be-joined.md)
+- [An array's log was empty without a word](an-arrays-log-was-empty-without-a-word.md)
 - [An array's retry chose its packages anew](a-retry-chose-its-packages-anew.md)
 - [An early `window_ended` let later commands overtake](an-early-end-let-commands-overtake.md)
 - [An edited script ran under the old record](an-edited-script-ran-under-the-old-record.md)
 - [An empty piece cost a row its shots](an-empty-piece-cost-a-row-its-shots.md)
 - [An executor hid a forked simulator's other run options](an-executor-hid-the-other-run-options.md)
 - [An idle pool stopped a resume](an-idle-pool-stopped-a-resume.md)
+- [An input database's connection had another type](an-input-databases-connection-had-another-type.md)
 - [An isolated simulator repeated its shots](simulator-repeated-its-shots.md)
 - [An item's false never reached a script](an-items-false-never-reached-a-script.md)
 - [An item's false touched other options](an-items-false-touched-other-options.md)
@@ -989,6 +1032,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Routing a circuit froze a provider](routing-froze-a-provider.md)
 - [Sound sessions failed in a `finally`](sound-sessions-failed-in-a-finally.md)
 - [Streams that kept breaking only repeated themselves](broken-streams-only-repeated-themselves.md)
+- [System V memory counted against no limit](system-v-memory-counted-against-no-limit.md)
 - [Tests read a lagging record once](tests-read-a-lagging-record-once.md)
 - [The Estimator gave wrong values for projectors](projectors-in-observables.md)
 - [The Estimator's error bars were too wide](error-bars-were-too-wide.md)
@@ -1000,6 +1044,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [The kit cancelled a researcher's gates](the-kit-cancelled-a-researchers-gates.md)
 - [The kit relied on what Qiskit leaves open](the-kit-relied-on-what-qiskit-leaves-open.md)
 - [The list of commands misnamed an early `window_ended`](commands-misnamed-an-early-end.md)
+- [The name `session` found the sessions' log](the-name-session-found-the-sessions-log.md)
 - [The order of asyncio's tasks stopped a resume](asyncios-order-stopped-a-resume.md)
 - [The runtime's Estimator kept a circuit's final measurements](the-runtime-estimator-kept-final-measurements.md)
 - [The unset part of an array stopped a resume](an-unset-part-of-an-array-stopped-a-resume.md)
@@ -1029,6 +1074,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A list of reservations was cut in silence](reservations-cut-in-silence.md)
 - [A node with an empty disk passed for having its files](an-empty-disk-passed-for-having-its-files.md)
 - [A read-only folder left a new member behind, and did not say so](a-read-only-folder-left-a-member-unnamed.md)
+- [A record without prints trusted a moved folder](a-record-without-prints-trusted-a-moved-folder.md)
 - [A repeated `send --reply` printed a later reply](a-repeated-send-printed-a-later-reply.md)
 - [A restore added simulators](a-restore-added-simulators.md)
 - [A restore forgot who had joined, and the first token](a-restore-forgot-who-had-joined.md)
@@ -1079,6 +1125,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A job from the original disks bore the restore's number](a-job-of-the-original-bore-the-restores-number.md)
 - [A job that was said to be refused ran](refused-job-that-ran.md)
 - [A job used inputs that it had not recorded](a-job-used-inputs-that-it-had-not-recorded.md)
+- [A late copy undid an unshare](a-late-copy-undid-an-unshare.md)
 - [A long request starved](a-long-request-starved.md)
 - [A lost cluster left part of a batch to run](a-lost-cluster-left-part-of-a-batch.md)
 - [A lost node that returned late was overwritten in silence](lost-node-overwritten.md)
@@ -1090,7 +1137,6 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A node that served nothing was ready](a-node-that-served-nothing-was-ready.md)
 - [A path that the script spelled out moved](a-spelled-out-path-moved.md)
 - [A pool's callbacks waited for each other](a-pools-callbacks-waited-for-each-other.md)
-- [A record without prints trusted a moved folder](a-record-without-prints-trusted-a-moved-folder.md)
 - [A recovered node took a mount point for a new archive](a-recovered-node-archived-beneath-the-mount.md)
 - [A recovery that was repeated with a better disk stopped the empty nodes](a-repeated-recovery-stopped-empty-nodes.md)
 - [A refusal hid that an upgrade was unfinished](a-refusal-hid-that-an-upgrade-was-unfinished.md)
@@ -1114,6 +1160,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A session's second stream missed replies in silence](a-second-stream-missed-replies.md)
 - [A skipped step left the script with other values](a-skipped-step-left-other-values.md)
 - [A skipped step lost its result, batches and exception](a-skipped-step-lost-its-effects.md)
+- [A slow bucket fell behind](a-slow-bucket-fell-behind.md)
 - [A slow twin cost a job every short window](a-slow-twin-cost-every-short-window.md)
 - [A smaller pool ran commands twice](a-smaller-pool-ran-commands-twice.md)
 - [A step gave the result of other arguments](a-step-gave-the-result-of-other-arguments.md)
@@ -1132,6 +1179,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Growth went by what nodes had not saved](growth-went-by-what-nodes-had-not-saved.md)
 - [Helpers drew the same random numbers](helpers-drew-the-same-numbers.md)
 - [Late replies never caught up](late-replies-never-caught-up.md)
+- [Leaving out repeated lines lost rows](leaving-out-repeated-lines-lost-rows.md)
 - [Modules were left out of the record](modules-were-left-out-of-the-record.md)
 - [New jobs kept an old format's faults](new-jobs-kept-an-old-formats-faults.md)
 - [No Python session ran under semantics 1](no-session-under-the-first-semantics.md)

@@ -21,6 +21,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A continuation of a script [adds again](bugs/a-continuation-doubled-rows-in-silence.md) the lines that the first job added to a file, and only warns. | Move the file away first. | `test_a_continuation_adds_no_row_twice` |
 | In a resume, compiled code [can change a large file](publishing.md) at once, with no version kept, if it lies beyond the folder's smallest 256 MiB. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
 | Results that a device returns, or is still passing on, after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). So are those of a failed device, if another window of that outage is about to end. | Drain the agent first. | |
+| When a provider's process dies, the results that it had returned and that were not yet saved [are lost](bugs/a-dead-providers-agent-let-a-command-run-twice.md), up to a whole list. Their commands get `outcome_unknown`. | A smaller `together` loses fewer. If they are safe to run twice, use `retry_unknown=True`. | |
 
 ## Wrong answers
 
@@ -138,6 +139,7 @@ The rest only delay or refuse work.
 | A command that was cut off by the end of its turn [waits for the same device](bugs/a-cut-command-waits-for-a-busy-device.md), however busy that is, even with `move=True`. | Cancel it, and submit it again. |
 | A list that a vendor refuses for its size or its mix of circuits, or accepts and then fails, [fails all its circuits](lists-of-circuits.md) (`test_a_list_that_is_too_large_for_its_vendor_fails_no_circuit`). A program's first list has up to 12 circuits, and can be cut off once. | Pass `together=1`. |
 | After an agent's reboot or long outage, a command [fails with `outcome_unknown`](bugs/a-command-that-never-began-was-unknown.md) even if it had not begun. | If it is safe to run twice, use `--retry-unknown` or `retry_unknown=True`. |
+| If a vendor's job fails with no results, and was run for a list, even a list of one, the error lacks the reason in `Result.status`. It says only that none of the 0 results is this circuit's. | Send the circuit by itself. |
 | A command whose window opens just after its agent has died gets `outcome_unknown` only a minute later. | Wait. |
 | A second start of an agent [evicts a holder](bugs/a-second-start-evicted-a-holder-behind-a-cut-link.md) that reaches only a follower, and does not drain it (`TestAHolderThatAFollowerHearsIsNotCalledSilent`). Its command gets `outcome_unknown`. | Mend the link first, or pass `--standby`. |
 | A continuation [pays again](bugs/a-continuation-paid-again.md) for the shots of an unfinished command, or an unfinished row of a sweep. | Send several shorter commands or rows. |

@@ -13,23 +13,15 @@ import (
 // An agent that is stopped gives its commands so long to finish, and the journal a second more. `reprise down` kills it after five.
 const commandPatience = 3 * time.Second
 
-// One whose devices are lost stays while their results are being saved, but no longer than longestSalvage.
-const longestSalvage = time.Minute
-
 // ErrDevicesLost, as the cause of an agent's context, stops it as a crash would, since it cannot tell what became of its commands.
 var ErrDevicesLost = errors.New("the device's process has ended")
 
-// leave lets an agent whose context has ended hand over its windows, or at least save its results.
+// leave lets an agent whose context has ended hand over its windows.
 func (o *Options) leave(ctx context.Context, mesh *live.Node) {
-	if ctx.Err() == nil {
+	if ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrDevicesLost) {
 		return
 	}
-	var request any = agent.Leave{Patience: commandPatience}
-	patience := commandPatience + time.Second
-	if errors.Is(context.Cause(ctx), ErrDevicesLost) {
-		request, patience = agent.Salvage{Patience: patience}, longestSalvage
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commandPatience+time.Second)
 	defer cancel()
-	_, _ = mesh.Call(ctx, actor.Addr{Node: o.ID, Port: actor.PortMain}, request) // A crash is just as safe.
+	_, _ = mesh.Call(ctx, actor.Addr{Node: o.ID, Port: actor.PortMain}, agent.Leave{Patience: commandPatience}) // A crash is just as safe.
 }

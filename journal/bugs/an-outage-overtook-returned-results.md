@@ -11,8 +11,8 @@ An isolated device that returned a million shots just before its window's end lo
 
 - An outage is held back until its windows' answers are saved, or none has been for 3 s in which the grid was heard. It goes sooner if another window of its devices is about to end, which would be charged and get no fault. An independent tester (a model) found both of those conditions missing. Later news of the same devices waits behind it. It keeps its own time, so refunds count from the failure.
 - A device that has returned is told to stop only once nobody would hear it.
-- An agent whose provider has died reads the rest of the pipe, starts nothing, and saves what it has, until none has been saved for 4 s, or for a minute in all. A restarted provider's agent waits for its folder meanwhile.
-  At first it had a fixed 4 s, and the restart was refused. An independent tester (a model) lost 91 of 200 results so, on crowded cores. And its next call to the dead provider killed it with SIGPIPE, in about one run of six.
+
+Saving results after a provider's death [let a command run twice](a-dead-providers-agent-let-a-command-run-twice.md), and was taken out. Those are still lost.
 
 | Rejected | Why |
 |---|---|
@@ -20,6 +20,6 @@ An isolated device that returned a million shots just before its window's end lo
 | Report the idle devices first | One outage would be two faults, and a later window on the same device would still pass. |
 | Offer the outage just after the last result | They go to different lanes, and large results wait in line. |
 
-**Tests.** `TestResultsThatWereReturnedGoBeforeAnOutage`, `TestAnOutageDoesNotWaitForEverForResults`, `TestAnOutageIsReportedBeforeAnotherWindowPassesUnused`, `TestAnOutageWaitsForResultsThroughAStall`, `test_an_agent_is_not_killed_for_writing_to_a_provider_that_has_died`, `TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned`, `TestAnAgentWhoseDevicesAreLostStaysForAsLongAsResultsAreBeingSaved`, `TestOnlyAnAgentWhoseDevicesAreLostMakesWayBeforeItEnds`, `TestANodeWaitsForTheLockOfOneThatHasEnded`, `TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead`.
+**Tests.** `TestResultsThatWereReturnedGoBeforeAnOutage`, `TestAnOutageDoesNotWaitForEverForResults`, `TestAnOutageIsReportedBeforeAnotherWindowPassesUnused`, `TestAnOutageWaitsForResultsThroughAStall`, `TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead`.
 
-**Cost.** The grid hears of such an outage later, by the time that the results take. If another window is about to end meanwhile, the results that are not yet saved are lost. After a provider's death, its successor starts only once the results are saved.
+**Cost.** The grid hears of such an outage later, by the time that the results take. If another window is about to end meanwhile, the results that are not yet saved are lost.

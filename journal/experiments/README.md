@@ -93,3 +93,5 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 [requests-spaced-by-their-queue.patch](requests-spaced-by-their-queue.patch) has a Go session send less often while its requests queue. It [saved no cores](../where-short-jobs-wait.md#what-was-made-cheaper), and applies to `a08c5e99`.
 
 [timeline-probe.patch](timeline-probe.patch) is no design, but a probe for `95c7dac7`. Its `probe.py` prints routes, stages, cores and collections for each tenth of a second of a benchmark, as in [where-short-jobs-wait](../where-short-jobs-wait.md).
+
+[saving-after-a-providers-death.patch](saving-after-a-providers-death.patch) keeps an agent alive to save its dead provider's results. It [let a command run twice](../bugs/a-dead-providers-agent-let-a-command-run-twice.md), and applies to the commit that added it.

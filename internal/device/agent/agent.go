@@ -83,9 +83,8 @@ type Agent struct {
 	named uint64
 	// claimed says that the grid had answered just before its start.
 	claimed bool
-	// polled is the latest Progress.Through, and delivering came with it.
-	polled     model.Time
-	delivering bool
+	// polled is the latest Progress.Through.
+	polled model.Time
 	// inCharge says that the schedule names this incarnation, and applied how
 	// many of its control inputs the grid has taken into account.
 	inCharge bool
@@ -97,8 +96,6 @@ type Agent struct {
 
 	// bulletins are not yet offered.
 	bulletins []*bulletin
-	// salvager has sent a Salvage, if not nil.
-	salvager *salvager
 
 	lease lease
 	pool  pool
@@ -193,8 +190,6 @@ func (a *Agent) Receive(from actor.Addr, msg any) {
 	case Leave:
 		d := a.beginDeparture()
 		d.asker, d.deadline = &from, a.env.Uptime()+m.Patience
-	case Salvage:
-		a.salvager, a.due = &salvager{m, from, a.env.Uptime()}, true
 	case Wake:
 		a.due = true
 	case alarm:
@@ -254,7 +249,6 @@ func (a *Agent) Flush() {
 	if !a.departure.finished() {
 		a.sendBulletins()
 	}
-	a.salvage()
 	a.depart()
 	a.lease.startBy.Store(int64(a.currentUntil()))
 	a.outbox.producer.Flush()

@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -9,8 +8,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 )
 
 // delivering returns a world at 200 ms, whose first device has returned a result that its driver still holds.
@@ -97,38 +94,4 @@ func TestAnOutageWaitsForResultsThroughAStall(t *testing.T) {
 	w.driver.holding = false
 	w.runTo(7100 * ms)
 	w.checkBulletins("down lab/q0", "up lab/q0")
-}
-
-func TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned(t *testing.T) {
-	w, savedThen := delivering(t), -1
-	w.node.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {
-		env.Send(agentAddr, agent.Salvage{Patience: 4 * time.Second})
-		return simnet.Func(func(actor.Addr, any) {
-			if savedThen < 0 {
-				savedThen = w.driver.saved
-			}
-		})
-	})
-	w.runTo(time.Second)
-	w.driver.holding = false
-	if w.runTo(2 * time.Second); savedThen != 1 {
-		t.Errorf("it was ready to stop with %d results saved", savedThen)
-	}
-	w.checkStarted("1:1")
-}
-
-func TestAnAgentWhoseDevicesAreLostStaysForAsLongAsResultsAreBeingSaved(t *testing.T) {
-	w := newWorld(t, 1)
-	w.driver.period = 100 * ms
-	w.grant(1, 0, 100*ms, 10*time.Second)
-	w.runTo(200 * ms)
-	w.driver.delivering = true
-	var readyAt time.Duration
-	w.node.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {
-		env.Send(agentAddr, agent.Salvage{Patience: 4 * time.Second})
-		return simnet.Func(func(actor.Addr, any) { readyAt = cmp.Or(readyAt, w.sim.Now()) })
-	})
-	if w.runTo(20 * time.Second); readyAt < 13*time.Second || readyAt > 15*time.Second {
-		t.Errorf("its last result was saved after 10 s, and it was ready to stop after %v", readyAt)
-	}
 }

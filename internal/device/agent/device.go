@@ -149,7 +149,7 @@ func (w *window) holdsItems() bool {
 func (a *Agent) runDevices() {
 	now := a.now()
 	congested := a.outbox.unsavedBytes() > maxUnsavedBytes
-	starting := !congested && a.wokeAt == 0 && a.departure == nil && a.salvager == nil && a.current(now)
+	starting := !congested && a.wokeAt == 0 && a.departure == nil && a.current(now)
 	if now >= a.restUntil {
 		a.restUntil = math.MaxInt64
 		for _, d := range a.devices {
@@ -165,7 +165,7 @@ func (a *Agent) runDevices() {
 	var progress Progress
 	if !congested {
 		progress = a.driver.Poll(now, reporter{a})
-		a.polled, a.delivering = progress.Through, progress.Delivering
+		a.polled = progress.Through
 	}
 	wake, outOfNews := now+model.Time(heartbeatInterval), a.OutOfNews()
 	if progress.Next != 0 {

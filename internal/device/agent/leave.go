@@ -26,30 +26,6 @@ type Leave struct {
 	Patience time.Duration
 }
 
-// Salvage tells an agent that its devices' process has ended, so that it can hand over nothing.
-// It starts no more commands, and sends this back once all that they have returned is saved.
-type Salvage struct {
-	// Patience is how long it waits for the next of them to be saved.
-	Patience time.Duration
-}
-
-type salvager struct {
-	Salvage
-	addr  actor.Addr
-	since time.Duration
-}
-
-func (a *Agent) salvage() {
-	s := a.salvager
-	if s == nil {
-		return
-	}
-	stalled := a.env.Uptime() >= max(s.since, a.outbox.resultsSavedAt)+s.Patience
-	if stalled || !a.inCharge || !a.delivering && a.outbox.unsavedBytes() == 0 {
-		a.env.Send(s.addr, Salvage{})
-	}
-}
-
 // An Occupier is a Driver whose device may still be at work on a command that has been abandoned.
 type Occupier interface {
 	Occupied(device int) bool

@@ -57,4 +57,4 @@ Five more independent testers (models) took those fixes, in the same way.
 Two fixes to scripts were taken out, since the old bugs were less bad. A third, to the queue's count of use, was taken out when the simulator found that it broke containment.
 Guessing was again the main cause: which line is a repeat, which error is a denial, which list a vendor would refuse. Both changes to scripts that lost rows or failed an open had their own passing tests, and the first had listed its loss as a limit.
 
-The fixes of these finds have had no tester of their own.
+A sixth tester took the agents' fixes of these finds, and is not in the tables. It found two more bugs, both from saving results after a provider's death, and three small faults. [That saving was taken out](bugs/a-dead-providers-agent-let-a-command-run-twice.md). The other fixes of these finds have had no tester.

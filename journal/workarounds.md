@@ -92,6 +92,7 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | Several nearly full services, each with a quarter of `node_memory_mib`, [can take a worker past its memory](bugs/flooded-parts-overfill-a-worker.md) if all are flooded with calls. A tenth too much was seen. | Keep their `memory_mib` under a twelfth of `node_memory_mib`. |
+| At ten times the reference load on separate machines, one lane [can fall seconds behind](where-the-time-goes.md#ten-times-the-load-again), and takes about 15 s to catch up. | Nothing is known to help. Two more lanes did not. |
 | Jobs that send each other more than the cluster can carry [fall ever further behind](bugs/a-flood-outran-a-lanes-return.md). Meanwhile no new epoch is verified. | Cancel those jobs, or add cores. |
 | Overload that comes from devices' results or from calls [eases slowly, or not at all](shedding-overload.md#limits), because booked windows are kept. A flood of messages is also accepted in full for its first 1.5 s. | Cancel the jobs, or add cores. |
 | On a machine that is short of cores, a hostile job can [delay other jobs' messages](bugs/a-hostile-job-stalls-routes-on-busy-cores.md) by half a second, where 200 ms is promised. | Leave some cores spare. |
@@ -160,6 +161,7 @@ The rest only delay or refuse work.
 | A resume stops if the script's folder has over 100,000 files, or if this machine's cache has no copy of it. | Resume in a new folder, or with `--in-place`. |
 | The cache keeps only a folder's smallest files, up to 256 MiB. A resume stops if the script uses a larger one that has changed. Without bubblewrap, it stops even if the script does not use that file. | Resume in a new folder, or with `--in-place`. |
 | A resumed script fails if it renames its own folder, or if a program that it starts gives a file another group. Without bubblewrap, it stops if it looks at a changed file by its full path. | Resume with `--in-place`. |
+| If a script starts a program while anything else reads in its folder, such as a second run, the job warns that its record may lack files. | Ignore that warning. |
 | If another program writes in the script's folder, a saved step can run again. | Give the job a folder of its own. |
 
 ## Notebooks, packages and Qiskit

@@ -678,6 +678,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A removed node's word came before the news of its removal](a-removed-nodes-word-came-before-its-removal.md)
 - [A revoked key or token kept what it had open](revoked-credentials-kept-what-was-open.md)
 - [A revoked token worked for a moment after a recovery](a-revoked-token-worked-for-a-moment.md)
+- [An agent that outlived its provider let a command run twice](a-dead-providers-agent-let-a-command-run-twice.md)
 - [An interrupted founding never archived](an-interrupted-founding-never-archived.md)
 - [An unfinished write made a new archive look begun](an-unfinished-write-began-a-lineage.md)
 - [An unmounted mount point became the archive](a-mount-point-became-the-archive.md)

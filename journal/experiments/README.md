@@ -76,6 +76,8 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [upgrade-checker.patch](upgrade-checker.patch) applies to the outside checker after [ported-checker.patch](ported-checker.patch). It adds scenarios in which two releases run side by side until `finalize`, and gives scripts a folder of their own ([promise-check-9](../promise-check-9.md)).
 
+[crossings-checker.patch](crossings-checker.patch) adds crossings, bursts and watchers to the outside checker ([promise-check-15](../promise-check-15.md)).
+
 [standby-checker.patch](standby-checker.patch) applies after that one. It adds scenarios for drains and standbys, outlasts the longer silence, and takes the scripts' own folder away again ([promise-check-10](../promise-check-10.md)).
 
 [distance-checker.patch](distance-checker.patch) applies after that one. It adds scenarios for long round trips, late workers, added lanes and bookings through a loss, and lengthens three more faults ([promise-check-11](../promise-check-11.md)).

@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-The customer has 400 machines, and this release had [only run on 55](four-hundred-machines.md). Tuning should start from the full size, so these runs came before it.
+The customer has 400 machines, and this release had [only run on 55](four-hundred-machines.md). Tuning should start from the full size, so these runs came before it. [The last section](#after-the-work-on-hard-cases) has the latest.
 
 | Question | The smallest cluster that answers it |
 |---|---|
@@ -100,3 +100,57 @@ So the patch has a likely cost and an unproven gain. It deserves another trial w
 | Twice the limit, at the p99 | It is met in two runs of four. Nothing hides a leader's pause, and a lane has only one spare copy. A fourth copy on idle machines, or moving copies by their tail and not their best time, is untried. | The causes above |
 | More load on small workers | A lane spreads only once its copies take half a core, by when such a worker is two thirds full. Each new worker then costs its leader a feed. More lanes would serve better than wider ones, but a job cannot change its lane. | Twice the load |
 | 100 cores at ten times the load | Three copies of the cells | Workers used 65 of the 107. |
+
+## After the work on hard cases
+
+That work was done on one machine: [short jobs](where-short-jobs-wait.md), [their failover](replacing-jobs-in-a-failover.md) and [a giant job](where-a-giant-job-waits.md). Nothing was tuned for separate machines.
+The build is `a4791995`, in turn with `00ee13eb`. Times are in ms. Every run passed all six checks and lost no reply, but for one that was stopped before them.
+
+### 400 machines again
+
+From about second 20 of 60, a worker with copies sends 200 ms late. Another, and a lane's leader, are killed at seconds 39 to 52, but for one leader at 30.
+
+| | `a4791995` | `00ee13eb` |
+|---|---|---|
+| **The route's p99** | **76, 69, 68** | **64, 209, 104** |
+| Its median, in that class | 29, 27, 26 | 29, 9, 25 |
+| The longest route | 182, 202, 192 | 148, 659, 385 |
+| **The limit: median; p99** | **14; 29, 14; 28, 13; 25** | **10; 83, 14; 47, 13; 36** |
+| The p99 over the limit's | 2.6, 2.5, 2.7 | 0.8, 4.4, 2.9 |
+| The floor's p99 beside the load | 37, 37, 32 | 85, 66, 81 |
+| Cores: the nodes'; stolen | 23; 10, 23; 12, 23; 10 | 24; 10, 24; 12, 25; 11 |
+| The beat: median; p90; p99 | 1.7; 2.1; 3.1 to 3.3 | |
+| A write and its sync | 0.6 to 0.7; 1.8 to 2.1; 6.7 to 7.7 | |
+| A commit | 5.1 to 5.6; 8 to 10; 14 to 18 | |
+| A copy's outputs | 3.3 to 3.6; 5.6 to 6.7; 13 to 18 | |
+| Journal nodes, in %: computing; system calls; the network and the rest; stolen; idle | 11; 7; 28; 9; 44 | |
+| The 25 to 27 busy workers | 27; 3; 13; 3; 55 | |
+
+**Twice the limit is missed, by a quarter.** The typical route is as before: three beats and three commits, on machines whose tunnels take more than their nodes. A calm second's p99 is about 50 to 60, which is twice the limit already.
+The last routes fell in about ten seconds of 80 to 156 ms, of which the deaths explain under half. In each run, some journal machine lost about 40% of its time to its host.
+
+**The limit is itself a poor measure,** as its p99 went from 25 to 83 on the same machines within 15 minutes. So these runs show no gain or loss with certainty.
+
+**Our mistake.** A first set of six runs named its victims as `worker-1` and `worker-5`, and among 386 workers those mostly had no copies. With in effect only a leader's death, it gave 113, 82 and 95 against 106, 73 and 81, over limits of 26 to 54. Choose victims from the run's `cluster.json`.
+
+### Ten times the load again
+
+There were 29 journal nodes, 21 workers, six sites and the generator, all of eight cores, for 30 s without faults. By default `00ee13eb` founds nine lanes there, and `a4791995` seven.
+
+| | `a4791995`, 7 lanes | `a4791995`, 9 lanes | `00ee13eb`, 9 lanes |
+|---|---|---|---|
+| **The route's p99** | **3,930; 7,430** | **7,140** | **211; 7,430 (unchecked); 6,930** |
+| Its median | 436; 156 | 160 | 71; 656; 76 |
+| **The limit's p99** | **75; 147** | **84** | **114; not timed; 101** |
+| A commit: median; p90; p99 | 11; 25; 524, and 9; 18; 393 | 9; 20; 655 | |
+| Journal nodes, in %, as above | 11; 7; 15; 9; 56 | 11; 7; 16; 12; 53 | |
+| Workers | 37; 4; 4; 5; 48 | 36; 3; 4; 5; 51 | |
+| Cores: the nodes'; stolen | 111; 35, and 110; 31 | 104; 36 | 107; 26, and 109; 29 |
+
+**This is where it breaks.** In five runs of six, in both builds, routes fell 5 to 9 s behind, mostly from the load's first seconds, and took about 15 s to catch up. After that, most seconds' p99 was 80 to 300.
+
+In the three runs that have each second's peaks, one or two leaders then took 0.4 to 1.4 s for a commit, while their machines were a quarter to a half idle and no sync took over 0.3 s. The lead moved, and the next leader was as slow.
+Those leaders had mostly lost under 15% to their hosts, though one had lost a third. So we take them to have waited for their links: a lane takes 30 to 40 MB/s, the nodes send 2.7 GB/s in all, and [a tunnel carries 120 to 250 MB/s](separate-machines.md). A lane that has once fallen behind has little room to gain.
+The links' queues were not measured, and what starts it was not traced. In each of those three, some journal machine lost over half its time.
+
+**A wrong guess.** After three runs it looked like a regression, and then like the two missing lanes. The release's second run ended the first, and a run with nine lanes the second.

@@ -36,6 +36,16 @@ So no cost is known, or needed. The goal is a time for queueing, plus what the e
 Offers wait in lines, and lines in a heap, so a step costs the logarithm of the number of owners. A line may hold no more bytes than are left of 64 MiB.
 Nothing is journaled, and a new leader starts from four times the least. Before `cluster finalize`, the leader goes by its own grid, and each refusal is one question.
 
+## Ranks
+
+An owner's *rank* is the work that she has been given, and the lowest goes next. A line that forms gets no less than the rank being served, so nobody saves up turns.
+
+- **A rank outlives its line,** until the rank being served has passed it, or nobody waits. Otherwise [whoever sends one request at a time is always first](bugs/a-researcher-with-several-requests-got-no-turn.md).
+- **The rank being served moves on by the work done for each line.** Otherwise an endless supply of new owners would hold it still.
+- **The wait of an offer** is reckoned from two sums: the first offers of those who are due, and from each line as much as its owner is ahead. To add up exactly what is ahead would walk the lines for each refusal.
+- **Work that passes is not charged.** The pass is as large as the window, so one who used much of it would be far behind at her first wait. Those in line get at least half of an even share.
+- **One who is refused keeps no place.** If she did, she would push back those who were told to wait, and their refusals would be late. So when more owners ask than fit in half a second, who gets in is a matter of chance, and those who have just had a turn have less.
+
 ## Options
 
 None of the rejected ones was built, but for the first.
@@ -129,7 +139,7 @@ So there are fewer mechanisms, and more code. Joining, the queues' heap and the 
 - A hog's messages are taken until its cells' backlog is rationed, or fills a shard's 4 MiB. On five shared cores, bystanders then waited over a second.
 - When messages make the workers late, starts shrink to their least, whoever sent the messages. That may be why `rush-hour`'s submissions are still long; it was not traced.
 - A refusal still costs a gateway about 45 µs. On five cores shared with the generator, 10,000 of them a second left 1,150 starts, where 3,000 are possible.
-- A gateway that has just refused a researcher's messages turns the next away unread, repeats included. Limits on open requests can refuse a repeat too.
+- A gateway that has just refused a researcher's messages for her rate turns the next away unread, repeats included. Limits on open requests can refuse a repeat too.
 - Overload can still fail the fifth check, which allows 5% of devices' time to be idle. Of three checked runs of `start-storm --scale 0.15 --duration 12 --surge-starts 8`, on five cores of a machine at a load of 145, one passed all six. The others failed one check each, and idled 7% and 12%. Those runs made 1,000 to 1,350 starts a second.
 
 ## Against the last release

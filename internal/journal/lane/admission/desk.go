@@ -51,6 +51,7 @@ func New(env actor.Env, log *logbook.Log, writer *logbook.Writer, room Room, epo
 	d := &Desk{env: env, log: log, writer: writer, room: room, epoch: cmp.Or(epoch, logbook.DefaultEpoch), waiting: newWaiting()}
 	for c, t := range terms {
 		d.turns[c].window = window{size: firstWindows * t.least, least: t.least, growEvery: t.growEvery}
+		d.turns[c].kept = map[lineName]uint64{}
 	}
 	return d
 }

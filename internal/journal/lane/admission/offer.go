@@ -35,8 +35,9 @@ type offer struct {
 	request requestName
 	repeats []offerName
 
-	// line is set while it waits.
+	// line is set while it waits. due says that it then counts in its turns' due.
 	line   *line
+	due    bool
 	heldAt time.Duration
 }
 

@@ -82,21 +82,19 @@ func (q *queue) pop(l *line) *offer {
 	return o
 }
 
-// rerank moves a line, if it still has offers, behind all others of that rank.
+// rerank moves a line behind all others of that rank.
 func (q *queue) rerank(l *line, rank uint64) {
-	if len(l.offers) > 0 {
-		q.tickets++
-		l.rank, l.ticket = rank, q.tickets
-		heap.Fix(&q.ranks, l.index)
-	}
+	q.tickets++
+	l.rank, l.ticket = rank, q.tickets
+	heap.Fix(&q.ranks, l.index)
 }
 
-// overdue takes an offer that has waited too long, or returns nil. The oldest of all is the first of its line.
-func (q *queue) overdue(now time.Duration) *offer {
+// overdue returns a line whose first offer has waited too long, or nil. The oldest of all is the first of its line.
+func (q *queue) overdue(now time.Duration) *line {
 	if q.waited(now) <= holdFor {
 		return nil
 	}
-	return q.pop(q.arrivals[0].line)
+	return q.arrivals[0].line
 }
 
 // waited returns how long the oldest offer has, or 0.

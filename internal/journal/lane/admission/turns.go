@@ -61,15 +61,6 @@ func (c class) weigh(in *model.Input) int {
 	return 1 + len(in.Body)/terms[c].bytesPerWork
 }
 
-// turns is one class's. A line's rank is the work that it has been given, counted from the rank that was being served when it formed.
-type turns struct {
-	queue
-	window
-	serving uint64
-	// A refusal shows the line to be slow until slowUntil. warnAt is when one may next be logged.
-	slowUntil, warnAt time.Duration
-}
-
 // goal is how long a class's work may take from its admission to its end.
 func (d *Desk) goal(c class) time.Duration {
 	fastest, usual := d.writer.CommitTimes()
@@ -114,12 +105,10 @@ func (d *Desk) Pace(position uint64, lag time.Duration) {
 			if passing && (l.served || !terms[c].isNew || !t.letsPass(o.work)) {
 				break
 			}
-			t.serving, l.served = l.rank, true
 			work, whole := d.admit(o, passing)
-			if whole {
-				d.release(t.pop(l))
+			if t.serve(l, work, whole); whole {
+				d.release(o)
 			}
-			t.rerank(l, l.rank+uint64(work))
 		}
 	}
 }
@@ -143,18 +132,15 @@ func (d *Desk) takeTurn(o *offer) {
 	if wait, gap := d.prospect(o); terms[o.class].isNew && proved && wait > soon {
 		d.refuseNew(o, gap)
 	} else if d.hold(o, t.lines[o.turn]) {
-		t.push(o.turn, o, t.serving)
+		t.enter(o)
 	}
 }
 
 // prospect returns how long the work ahead of an offer will take, and how far apart its owner's turns are for each unit of work.
 func (d *Desk) prospect(o *offer) (wait, gap time.Duration) {
 	t := &d.turns[o.class]
-	each, own := t.each(d.goal(o.class)), 0
-	if l := t.lines[o.turn]; l != nil {
-		own = l.work
-	}
-	return each * time.Duration(min(t.work, own*len(t.lines))), each * time.Duration(max(1, len(t.lines)))
+	each := t.each(d.goal(o.class))
+	return each * time.Duration(t.ahead(o.turn)), each * time.Duration(max(1, len(t.lines)))
 }
 
 // refuseNew says how often the owner gets a turn.

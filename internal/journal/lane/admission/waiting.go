@@ -98,15 +98,19 @@ func (d *Desk) refuseBusy(o *offer) {
 }
 
 func (d *Desk) expire(now time.Duration) {
-	for o := d.early.overdue(now); o != nil; o = d.early.overdue(now) {
-		d.release(o)
+	for l := d.early.overdue(now); l != nil; l = d.early.overdue(now) {
+		d.release(d.early.pop(l))
 	}
 	for c := range d.turns {
-		for o := d.turns[c].overdue(now); o != nil; o = d.turns[c].overdue(now) {
-			if _, gap := d.prospect(d.release(o)); terms[c].isNew {
+		t := &d.turns[c]
+		for l := t.overdue(now); l != nil; l = t.overdue(now) {
+			o := d.release(t.pop(l))
+			t.left(l, o)
+			if _, gap := d.prospect(o); terms[c].isNew {
 				d.refuseNew(o, gap)
 			}
 		}
+		t.forget()
 	}
 	if w := &d.waiting; now >= w.forgetsAt {
 		w.started, w.forgetsAt = [2]map[requestName]model.Epoch{{}, w.started[0]}, now+rememberFor

@@ -180,6 +180,9 @@ func (h *Host) tick() {
 			if owners := h.grid.Starters(); len(owners) > 0 {
 				h.toOwnLane(control.Starters(owners))
 			}
+			if h.grid.HasStepsLeft() {
+				h.toOwnLane(control.StepsLeft{})
+			}
 		}
 	}
 }

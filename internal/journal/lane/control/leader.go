@@ -117,6 +117,8 @@ func (c *Leader) receiveFromJournal(from actor.Addr, msg any) {
 		if full := c.intake.full(m); len(full) > 0 {
 			c.journalCeilings(from.Node, &journalpb.Overload{Full: full})
 		}
+	case StepsLeft:
+		c.writer.KeepBusy()
 	case *meshpb.TakeCheckpoint:
 		c.wantCheckpoint = append(c.wantCheckpoint, from)
 		c.writer.KeepBusy()

@@ -23,6 +23,9 @@ const (
 	maxUnchained = 1 << 20
 )
 
+// StepsLeft comes from the leader's own grid, at each tick while it has work that goes by epochs.
+type StepsLeft struct{}
+
 // sealDue only makes Flush look at the time.
 type sealDue struct{}
 

@@ -12,7 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 const booksManyWindows = `
@@ -26,9 +25,8 @@ def main(args):
         recv(kind = "client")
 `
 
-// The grid frees so many windows in each epoch, and that work does not keep the epochs short.
+// The grid frees so many windows in each epoch, so that work must keep the epochs short.
 func TestACancellationOfManyWindowsIsQuickInAQuietCluster(t *testing.T) {
-	knownbug.Fails(t, "it is still being cancelled")
 	w := newWorld(0, nil)
 	w.calm, w.unflooded, w.tune = true, true, func(s *lane.Settings) { s.Epoch, s.CheckpointEvery = 100*time.Millisecond, time.Minute }
 	w.start()

@@ -7,11 +7,12 @@ Commits then waited for cores, the window of starts fell to its least, and bysta
 
 ## The rule
 
-A researcher's submissions that come alone share 256 turns at a node. One keeps its turn until it is answered, or if it is refused, until its time to retry. The next 4,096 wait, or 16 MiB of them.
-Any more are *pending*, and so is any other refused request until its time to retry. While a researcher has 256 pending at a node, the connections that brought them are not read.
+A researcher's submissions that come alone share 256 turns at a node. One keeps its turn until it is answered, or if it is refused, until its time to retry.
+One that waits for a turn is *pending*, and so is any other refused request until its time to retry. A submission weighs 1, and 1 more for each 4 KiB, and a refusal weighs 16. While a researcher has 4,096 pending at a node, the connections that brought them are not read.
 So a gateway works on a flood as fast as the lane admits it, and what passes the limit waits in the sender.
 
 - A connection that two callers have used, such as a proxy's, is always read. So a flood through a shared proxy costs what it did.
+- The turns bound the work on a flood, and the weight bounds what waits. Without turns, a gateway would work on 4,096 at once. With 256 for both, a burst would hold up its sender's cancellation.
 - Calls in a batch or a pipe do not count. The project's clients send those, and heed refusals.
 - Messages count only once refused. One that waits may be for a lane that is down, and would hold up those for the others.
 - A refusal for want of room [does not count](bugs/a-wait-for-room-held-up-a-cancellation.md).

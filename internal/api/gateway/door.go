@@ -116,9 +116,9 @@ type allowance struct {
 	// starts is the control leader's last word on the researcher's submissions.
 	starts  ruling
 	pending pending
-	// submitting has the turns of submissions that come alone, and seats those that wait for one.
-	submitting, seats *semaphore.Weighted
-	// refusedUntil is when the last request of messages that was refused could be sent again.
+	// submitting has the turns of submissions that come alone.
+	submitting *semaphore.Weighted
+	// refusedUntil is when the last request of messages that passed the rate could be sent again.
 	refusedUntil time.Time
 	share        *share
 	lookUps      *waryTurns
@@ -140,7 +140,7 @@ func (d *door) allowanceNamed(user string) *allowance {
 	if !ok {
 		a = &allowance{
 			early: rate.NewLimiter(earlyBytes, earlyBytes), share: newShare(), lookUps: newWaryTurns(),
-			submitting: semaphore.NewWeighted(mostPending), seats: semaphore.NewWeighted(seats),
+			submitting: semaphore.NewWeighted(submitTurns),
 		}
 		for f, r := range rates {
 			a.buckets[f] = rate.NewLimiter(rate.Limit(r.perSecond), r.burst)
@@ -229,12 +229,12 @@ func pastRate(caller access.Caller, f flow, wait time.Duration) error {
 	return overloaded(max(wait, busyHint), fmt.Errorf("%s is past the limit of %d %s a second", caller.User, rates[f].perSecond, rates[f].what))
 }
 
-// refuseUnread turns away the messages of a researcher who has just been refused. Decoding them only to refuse them was most of a flood's cost.
+// refuseUnread turns away the messages of a researcher who has just passed the rate. Decoding them only to refuse them was most of a flood's cost.
 func (d *door) refuseUnread(caller access.Caller, r *http.Request) error {
 	if r.URL.Path != reprisev1connect.RepriseServiceSendProcedure {
 		return nil
 	} else if wait := d.refusedFor(caller); wait > 0 {
-		return overloaded(max(wait, busyHint), fmt.Errorf("%s sends more messages than the limit, or than the cluster gets through", caller.User))
+		return overloaded(max(wait, busyHint), fmt.Errorf("%s sends more messages than the limit", caller.User))
 	}
 	return nil
 }

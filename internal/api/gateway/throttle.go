@@ -16,19 +16,21 @@ import (
 
 // To read a request and refuse it, or join it to the one that it repeats, costs half as much as a job. A caller who repeats blindly can ask for
 // any number of those. So a researcher's submissions take turns, which last until they are answered, or if refused until their time to retry.
-// Thousands may wait, and hold up nothing else. Any more are pending, as is any other refused request until its time to retry.
-// While a researcher has too many pending, the connections that brought them are not read, and the flood backs up in its sender.
+// A submission is pending while it waits for a turn, and any other refused request until its time to retry.
+// While a researcher has too much pending, the connections that brought it are not read, and the flood backs up in its sender.
 // Calls in a batch do not count.
 
 const (
-	mostPending = 256
-	// A submission waits on one of these seats for each seatBytes, so that a flood leaves its sender's other calls most of their share.
-	seats, seatBytes = 4096, 4 << 10
-	// With half as many pending, one read brings only a few dozen requests.
+	submitTurns = 256
+	// mostPending lets thousands of submissions wait, so that a burst holds up no other call of its sender's.
+	mostPending = 4096
+	// A submission weighs 1, and 1 more for each pendingBytes. A refusal has cost the node far more than a submission that only waits.
+	pendingBytes, refusalWeight = 4 << 10, 16
+	// With half as much pending, one read brings only a few dozen requests.
 	throttledRead = 2 << 10
 )
 
-// pending counts one researcher's at this node.
+// pending weighs one researcher's at this node.
 type pending struct {
 	mu    sync.Mutex
 	count int
@@ -45,7 +47,7 @@ func (p *pending) add(n int) {
 	}
 }
 
-// await returns how many there were. Its wait is bounded, so that a connection which is closed is noticed.
+// await returns how much there was. Its wait is bounded, so that a connection which is closed is noticed.
 func (p *pending) await() int {
 	p.mu.Lock()
 	if p.count >= mostPending && p.room == nil {
@@ -116,16 +118,16 @@ func restAfter(err error) time.Duration {
 func countRefusal(ctx context.Context, err error) {
 	if rest := restAfter(err); rest > 0 {
 		if c, user := soleUser(ctx); user != nil {
-			time.AfterFunc(rest, c.countPending(user))
+			time.AfterFunc(rest, c.countPending(user, refusalWeight))
 		}
 	}
 }
 
 // countPending counts a request until done is called.
-func (c *connection) countPending(user *allowance) (done func()) {
-	user.pending.add(1)
+func (c *connection) countPending(user *allowance, weight int) (done func()) {
+	user.pending.add(weight)
 	c.throttle.pending.Store(&user.pending)
-	return func() { user.pending.add(-1) }
+	return func() { user.pending.add(-weight) }
 }
 
 // awaitTurn takes one of a user's turns to submit.
@@ -133,11 +135,7 @@ func (c *connection) awaitTurn(ctx context.Context, user *allowance, submission 
 	if user.submitting.TryAcquire(1) {
 		return nil
 	}
-	if taken := int64(1 + proto.Size(submission)/seatBytes); user.seats.TryAcquire(taken) {
-		defer user.seats.Release(taken)
-	} else {
-		defer c.countPending(user)()
-	}
+	defer c.countPending(user, 1+proto.Size(submission)/pendingBytes)()
 	return user.submitting.Acquire(ctx, 1)
 }
 

@@ -28,7 +28,7 @@ type slowSubmits struct {
 }
 
 func (s *slowSubmits) Submit(context.Context, *connect.Request[reprisev1.SubmitRequest]) (*connect.Response[reprisev1.SubmitResponse], error) {
-	if s.arrived.Add(1) <= mostPending && s.refuses {
+	if s.arrived.Add(1) <= submitTurns && s.refuses {
 		return nil, overloaded(longestHint, errors.New("busy"))
 	} else if !s.refuses {
 		<-s.released
@@ -80,16 +80,16 @@ func TestAFloodOfSubmissionsTakesTurnsUnlessOthersShareItsConnection(t *testing.
 			submit(test.other, 1)
 			await(1)
 			began := time.Now()
-			submit("hog", mostPending-1)
-			await(mostPending)
+			submit("hog", submitTurns-1)
+			await(submitTurns)
 			time.Sleep(50 * time.Millisecond)
 			if submit("hog", flood); !test.heldBack {
-				await(mostPending + flood)
+				await(submitTurns + flood)
 			} else if time.Sleep(400 * time.Millisecond); service.arrived.Load() > flood/2 && time.Since(began) < longestHint {
 				t.Errorf("%d requests have had a turn", service.arrived.Load())
 			}
 			if !test.refuses { // All have been read, and so is a call that follows them.
-				eventually(t, "the flood to be read", func() bool { return read.Load() >= mostPending+flood })
+				eventually(t, "the flood to be read", func() bool { return read.Load() >= submitTurns+flood })
 				cancel := connect.NewRequest(new(reprisev1.CancelRequest))
 				cancel.Header().Set("User", "hog")
 				if _, err := client.Cancel(t.Context(), cancel); connect.CodeOf(err) != connect.CodeUnimplemented {
@@ -108,12 +108,12 @@ func TestSubmissionsThatWaitForRoomHoldUpNoConnection(t *testing.T) {
 		c.throttle.usedBy("ada")
 		ctx, full := context.WithValue(t.Context(), connectionKey{}, c), exhausted(roomHint, errors.New("no room"))
 		full.Meta().Set(NoRoomHeader, "1")
-		for range mostPending {
+		for range mostPending / refusalWeight {
 			countRefusal(ctx, full)
 		}
 		countRefusal(ctx, overloaded(longestHint, errors.New("busy")))
-		if pending := c.throttle.pending.Load().await(); pending != 1 {
-			t.Errorf("%d requests are pending, and only one was refused for overload", pending)
+		if pending := c.throttle.pending.Load().await(); pending != refusalWeight {
+			t.Errorf("%d requests are pending, and only one was refused for overload", pending/refusalWeight)
 		}
 		time.Sleep(longestHint)
 	})
@@ -125,7 +125,7 @@ func TestAConnectionIsNotReadWhileManyOfItsRefusalsArePending(t *testing.T) {
 		far.Close()
 		c, began := &connection{Conn: near, all: &connections{door: newDoor()}}, time.Now()
 		c.throttle.usedBy("hog")
-		for range mostPending {
+		for range mostPending / refusalWeight {
 			countRefusal(context.WithValue(t.Context(), connectionKey{}, c), overloaded(longestHint, errors.New("busy")))
 		}
 		if _, _ = c.Read(make([]byte, 1)); time.Since(began) < longestHint {
@@ -135,27 +135,33 @@ func TestAConnectionIsNotReadWhileManyOfItsRefusalsArePending(t *testing.T) {
 	})
 }
 
-func TestSubmissionsBeyondTheSeatsBackUpInTheirSender(t *testing.T) {
-	for size, seated := range map[int]int{10: seats, 15 * seatBytes: seats / 16} {
+func TestSubmissionsThatWaitBackUpInTheirSenderPastOneBound(t *testing.T) {
+	for size, most := range map[int]int{10: mostPending, 15 * pendingBytes: mostPending / 16} {
 		synctest.Test(t, func(t *testing.T) {
 			c := &connection{all: &connections{door: newDoor()}}
 			c.throttle.usedBy("ada")
 			ctx, answer := context.WithValue(t.Context(), connectionKey{}, c), make(chan struct{})
 			_, user := soleUser(ctx)
-			for range mostPending + seated + 7 {
-				go func() {
-					if err := c.awaitTurn(ctx, user, &reprisev1.SubmitRequest{Source: string(make([]byte, size))}); err != nil {
-						t.Error(err)
-					}
-					<-answer
-					user.submitting.Release(1)
-				}()
+			heldUpBy := func(submissions int) bool {
+				for range submissions {
+					go func() {
+						if err := c.awaitTurn(ctx, user, &reprisev1.SubmitRequest{Source: string(make([]byte, size))}); err != nil {
+							t.Error(err)
+						}
+						<-answer
+						user.submitting.Release(1)
+					}()
+				}
+				synctest.Wait()
+				began := time.Now()
+				user.pending.await()
+				return time.Since(began) > 0
 			}
-			if synctest.Wait(); user.pending.await() != 7 {
-				t.Errorf("of submissions of %d bytes, %d are pending", size, user.pending.await())
+			if heldUpBy(submitTurns+most-1) || !heldUpBy(1) {
+				t.Errorf("of submissions of %d bytes, another number than %d stops the connection", size, most)
 			}
 			close(answer)
-			if synctest.Wait(); user.pending.await() != 0 || !user.seats.TryAcquire(seats) {
+			if synctest.Wait(); user.pending.await() != 0 {
 				t.Error("some still count after their answers")
 			}
 		})

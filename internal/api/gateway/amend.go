@@ -55,18 +55,6 @@ func (g *Gateway) AmendJob(ctx context.Context, r *connect.Request[reprisev1.Ame
 }
 
 func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*reprisev1.AmendJobResponse, error) {
-	amended, err := g.amendOne(ctx, req, 0)
-	if err == nil && !amended.Stale {
-		err = g.amendStudy(ctx, amended.Job, req, map[uint64]bool{})
-	}
-	if unposted := g.outbox.flush(ctx, req); amended != nil {
-		amended.Unarchived = unposted
-	}
-	return amended, err
-}
-
-// amendOne changes one job with its members. If it does so for the sake of a later job, it is stale once that one's change has been undone.
-func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, later uint64) (*reprisev1.AmendJobResponse, error) {
 	caller, named := access.CallerOf(ctx), len(req.SharedWith)+len(req.ReadableBy)+len(req.Unshare)
 	if err := firstInvalid(checkTags(req.Tags), checkNames("remove_tags", req.RemoveTags, access.CheckName),
 		checkReaders("shared_with", req.SharedWith), checkReaders("readable_by", req.ReadableBy), checkNames("unshare", req.Unshare, access.CheckUser)); err != nil {
@@ -80,50 +68,74 @@ func (g *Gateway) amendOne(ctx context.Context, req *reprisev1.AmendJobRequest, 
 	} else if err := g.door.spend(caller, controls, max(named, 1), 0); err != nil {
 		return nil, err
 	}
-	if req.GetHold() && g.collector != nil {
-		g.collector.Look(ctx)
+	amended, err := g.amendStudy(ctx, &amending{req: req})
+	if unposted := g.outbox.flush(ctx, req); amended != nil {
+		amended.Unarchived = unposted
 	}
-	controllers := req.ReadableBy // If the change stands already, any of them may have been one.
-	// Another change may come between the look and the amendment. The job then has the revision that was saved, without its effect.
-	for saved := new(journalpb.Amendment); ; {
-		job, err := g.job(ctx, req.Job)
-		if err != nil {
-			return nil, err
-		} else if named > 0 && !caller.Operator && job.Owner != caller.User {
-			return nil, refuse(connect.CodePermissionDenied, "only its owner may share job %d, or undo that; ask %s", job.Id, job.Owner)
-		} else if req.Hold != nil && !caller.Operator && job.Owner != caller.User {
-			return nil, refuse(connect.CodePermissionDenied, "only its owner may put job %d on hold, or undo that; ask %s", job.Id, job.Owner)
-		} else if _, err := unlessExpired(job, nil); err != nil && req.GetHold() {
-			return nil, err
-		} else if err := g.mustControl(ctx, job.Id, g.known.note(job)); err != nil {
-			return nil, err
-		}
-		next := amendmentOf(job, req)
-		// Members may differ from their parent, so only an amendment that has taken effect settles it for them.
-		stands := changesNothing(next, job) && (job.Members == nil || !g.coversMembers() || proto.Size(next.Cover.GetChange()) == 0 ||
-			saved.Revision != 0 && job.Revision >= saved.Revision && job.CoverHash == grid.CoverHash(saved))
-		if stands || req.Revision != nil && *req.Revision != job.Revision {
-			if stands {
-				g.notify(ctx, job, req, controllers)
-			}
-			job, err = g.withArgs(ctx, job, err)
-			return &reprisev1.AmendJobResponse{Job: job, Stale: !stands}, err
-		} else if job.Revision < saved.Revision {
-			return nil, refuse(connect.CodeFailedPrecondition, "job %d was not changed, as the jobs and windows of %s fill their share of the grid's memory", job.Id, job.Owner)
-		} else if undone, err := g.undone(ctx, later, req); undone || err != nil {
-			return &reprisev1.AmendJobResponse{Job: job, Stale: true}, err
-		}
-		err = firstInvalid(checkAmendment(next, job.Spec))
-		if err == nil && req.Revision == nil && job.Revision > 0 && later == 0 {
-			err = g.pauses.refuseHeldUp(ctx)
-		}
-		if err = cmp.Or(err, g.door.spend(caller, controls, costOf(next), proto.Size(next))); err == nil {
-			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}})
-		}
-		if saved, controllers = next, job.Spec.GetSharedWith(); err != nil {
-			return nil, err
-		}
+	return amended, err
+}
+
+// amending is one job's part in a change.
+type amending struct {
+	req *reprisev1.AmendJobRequest
+	// job is as it was last seen, with only what the change needs.
+	job *reprisev1.Job
+	// next is nil once the change stands, and saved is the last that was tried.
+	next, saved *journalpb.Amendment
+	// controllers had control before the change.
+	controllers []string
+}
+
+// look works out what a job still lacks. Another change may come between the look and the amendment. The job then has the revision that was saved, without its effect.
+func (g *Gateway) look(ctx context.Context, a *amending, job *reprisev1.Job) error {
+	if err := g.mayAmend(ctx, job, a.req); err != nil {
+		return err
 	}
+	next, saved := amendmentOf(job, a.req), a.saved
+	// Members may differ from their parent, so only an amendment that has taken effect settles it for them.
+	if changesNothing(next, job) && (job.Members == nil || !g.coversMembers() || proto.Size(next.Cover.GetChange()) == 0 ||
+		saved != nil && job.Revision >= saved.Revision && job.CoverHash == grid.CoverHash(saved)) {
+		next = nil
+	}
+	a.note(job)
+	if a.next = next; next == nil && saved == nil {
+		a.controllers = a.req.ReadableBy // Any of them may have been one.
+	}
+	if next == nil || a.stale() {
+		return nil
+	} else if job.Revision < saved.GetRevision() {
+		return refuse(connect.CodeFailedPrecondition, "job %d was not changed, as the jobs and windows of %s fill their share of the grid's memory", job.Id, job.Owner)
+	}
+	a.controllers = job.Spec.GetSharedWith()
+	return firstInvalid(checkAmendment(next, job.Spec))
+}
+
+// note leaves out a job's arguments and result, since a study may have very many.
+func (a *amending) note(job *reprisev1.Job) {
+	a.job = &reprisev1.Job{
+		Id: job.Id, Owner: job.Owner, Revision: job.Revision, SubmittedAt: job.SubmittedAt, Members: job.Members,
+		Spec: &reprisev1.JobSpec{After: job.Spec.GetAfter(), Array: &reprisev1.Array{RetryOf: job.Spec.GetArray().GetRetryOf()}},
+	}
+}
+
+// stands reports whether the job has been seen with the change.
+func (a *amending) stands() bool { return a.job != nil && a.next == nil }
+
+// stale reports whether the job lacks the change, and is not at the revision that the caller has named.
+func (a *amending) stale() bool {
+	return a.next != nil && a.req.Revision != nil && *a.req.Revision != a.job.Revision
+}
+
+func (g *Gateway) mayAmend(ctx context.Context, job *reprisev1.Job, req *reprisev1.AmendJobRequest) error {
+	caller := access.CallerOf(ctx)
+	if owns := caller.Operator || job.Owner == caller.User; !owns && len(req.SharedWith)+len(req.ReadableBy)+len(req.Unshare) > 0 {
+		return refuse(connect.CodePermissionDenied, "only its owner may share job %d, or undo that; ask %s", job.Id, job.Owner)
+	} else if !owns && req.Hold != nil {
+		return refuse(connect.CodePermissionDenied, "only its owner may put job %d on hold, or undo that; ask %s", job.Id, job.Owner)
+	} else if _, err := unlessExpired(job, nil); err != nil && req.GetHold() {
+		return err
+	}
+	return g.mustControl(ctx, job.Id, g.known.note(job))
 }
 
 func changesNothing(next *journalpb.Amendment, job *reprisev1.Job) bool {

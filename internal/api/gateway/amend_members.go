@@ -65,7 +65,7 @@ func (g *Gateway) passOverMembers(ctx context.Context, parent *reprisev1.Job, re
 			amendments, bytes = append(amendments, &journalpb.Control{Kind: &journalpb.Control_Amendment{Amendment: next}}), bytes+proto.Size(next)
 		}
 		if len(amendments) > 0 {
-			if undone, err := g.undone(ctx, parent.Id, req); undone || err != nil {
+			if now, err := g.job(ctx, parent.Id); err != nil || !shows(now, req) {
 				return false, err
 			}
 			if changed, err = true, g.door.spend(access.CallerOf(ctx), controls, 1, bytes); err == nil {

@@ -44,12 +44,17 @@ func submissionOf(job *reprisev1.Job) uint64 { return uint64(job.SubmittedAt.AsT
 
 // notify is given a job that has a change, and those who controlled it before.
 func (g *Gateway) notify(ctx context.Context, job *reprisev1.Job, req *reprisev1.AmendJobRequest, controllers []string) {
+	g.notifyOn(func() *historypb.NoticeDate { return g.noticeDate(ctx) }, job, req, controllers)
+}
+
+// notifyOn lets many notices share a date, which must be taken after all their jobs were read.
+func (g *Gateway) notifyOn(date func() *historypb.NoticeDate, job *reprisev1.Job, req *reprisev1.AmendJobRequest, controllers []string) {
 	o, demoted := g.outbox, among(req.ReadableBy, controllers)
 	if o == nil || job.Revision == 0 || len(req.Unshare)+len(demoted) == 0 && req.Hold == nil {
 		return
 	}
 	change := &reprisev1.AmendJobRequest{Job: job.Id, Revision: new(job.Revision), Unshare: req.Unshare, ReadableBy: demoted, Hold: req.Hold}
-	notice := archive.Amendment{Submitted: submissionOf(job), Change: change, Date: g.noticeDate(ctx)}
+	notice := archive.Amendment{Submitted: submissionOf(job), Change: change, Date: date()}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.bytes < mostUnposted {

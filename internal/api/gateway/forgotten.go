@@ -3,12 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
-	"maps"
-	"sync"
 	"time"
-
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -17,13 +12,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
 
-const (
-	// recallFor bounds the search for a session that its lane may have forgotten. Past it, the messages are refused.
-	recallFor = 2 * time.Second
-	// A search of up to shortSearch epochs fails only if its node is in trouble, so another is worth trying.
-	shortSearch     = 10_000
-	parallelRecalls = 16
-)
+// recallFor bounds one attempt's search for the sessions that a lane may have forgotten. Past it, the messages are refused, and a retry goes on from there.
+const recallFor = 2 * time.Second
 
 // saveRecalling waits for a piece to be saved. If a lane cannot tell whether some of its messages are repeats, the journal is asked.
 func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inputs map[model.LaneID][]byte, left *leftovers) (uplink.Saved, error) {
@@ -36,19 +26,37 @@ func (g *Gateway) saveRecalling(ctx context.Context, saving *uplink.Saving, inpu
 			}
 			return saved, err
 		}
-		lane := doubt.Cell.Lane()
-		last, failure := g.recall(ctx, giveUp, doubt, inputs[lane])
-		if failure != nil {
+		streams := g.doubtedWith(doubt, inputs[doubt.Cell.Lane()])
+		if failure := g.recall(ctx, giveUp, streams); failure != nil {
 			return saved, failure
-		} else if last > 0 {
-			found.Add(uplink.Saved{First: doubt.Through, Last: doubt.Through, Repeated: true})
 		}
-		if inputs[lane] = withoutRepeats(inputs[lane], doubt, last); len(inputs[lane]) == 0 {
-			delete(inputs, lane)
-		}
+		dropRepeats(inputs, streams, &found)
 		saved, err = g.offer(ctx, inputs, left).Wait(ctx)
 	}
 }
+
+// doubtedWith returns the stream that a lane has named, and then those of some messages that it may name next. It names only one in each round.
+// A live job's is left until then, as it is seldom forgotten, and may be years long.
+func (g *Gateway) doubtedWith(doubt *producer.ForgottenError, messages []byte) []*doubted {
+	streams := g.streamsOf(messages, func(cell model.CellID) bool { return cell == doubt.Cell })
+	for _, s := range streams {
+		s.needed, s.least, s.through, s.before = true, doubt.Through, doubt.Through, doubt.Before
+	}
+	if doubt.Before != 0 {
+		return streams
+	}
+	for _, s := range g.streamsOf(messages, func(cell model.CellID) bool {
+		job := g.known.peek(uint64(cell.Job()))
+		return cell != doubt.Cell && (job == nil || job.ended)
+	}) {
+		s.least, s.through = doubt.Through, max(doubt.Through, surelyInHistory(g.uplink.Jobs.Epoch()))
+		streams = append(streams, s)
+	}
+	return streams
+}
+
+// surelyInHistory leaves out the latest epochs. A lane knows the sessions of those, and its history may not have them yet.
+func surelyInHistory(now uint64) model.Epoch { return model.Epoch(max(now, 2) - 2) }
 
 // mayHaveForgotten returns a test of whether a lane may have dropped the sessions of a job, horizon and all. It does so once the job has ended.
 func (g *Gateway) mayHaveForgotten() func(*outline) bool {
@@ -76,90 +84,44 @@ func (g *Gateway) recallEnded(ctx context.Context, all pieces, jobs map[uint64]*
 	if err != nil {
 		return err
 	}
-	// The lane knows the sessions of the latest epochs, which its history may not have yet.
-	through, giveUp := model.Epoch(max(now.Epoch, 2)-2), time.Now().Add(recallFor)
+	giveUp := time.Now().Add(recallFor)
 	for i := range all {
-		p := &all[i]
-		var mu sync.Mutex
-		searches, ctx := errgroup.WithContext(ctx)
-		searches.SetLimit(parallelRecalls)
-		searched := map[model.CellID]bool{}
-		for lane, messages := range maps.Clone(p.inputs) {
-			for in := range model.Inputs(messages) {
-				if !ended[in.Cell.Job()] || in.Epoch > through || searched[in.Cell] {
-					continue
-				}
-				searched[in.Cell] = true
-				doubt := &producer.ForgottenError{Cell: in.Cell, Through: through}
-				searches.Go(func() error {
-					last, err := g.recall(ctx, giveUp, doubt, messages)
-					if err != nil {
-						return err
-					} else if last > 0 {
-						mu.Lock()
-						defer mu.Unlock()
-						p.found = uplink.Saved{First: through, Last: through, Repeated: true}
-						if p.inputs[lane] = withoutRepeats(p.inputs[lane], doubt, last); len(p.inputs[lane]) == 0 {
-							delete(p.inputs, lane)
-						}
-					}
-					return nil
-				})
-			}
+		var streams []*doubted
+		for _, messages := range all[i].inputs {
+			streams = append(streams, g.streamsOf(messages, func(cell model.CellID) bool { return ended[cell.Job()] })...)
 		}
-		if err := searches.Wait(); err != nil {
+		for _, s := range streams {
+			s.needed, s.through = true, surelyInHistory(now.Epoch)
+		}
+		if err := g.recall(ctx, giveUp, streams); err != nil {
 			return err
 		}
+		dropRepeats(all[i].inputs, streams, &all[i].found)
 	}
 	return nil
 }
 
-var errPastDoubt = errors.New("the lane remembers all that is later")
-
-// recall returns the highest number that the session of some messages to a cell had in the epochs in doubt, or 0. Its error is for the caller.
-func (g *Gateway) recall(ctx context.Context, giveUp time.Time, doubt *producer.ForgottenError, messages []byte) (last uint64, _ error) {
-	source, from := uint64(0), doubt.Through
-	for in := range model.Inputs(messages) {
-		if in.Cell == doubt.Cell {
-			source, from = in.Source, min(from, in.Epoch)
+// dropRepeats drops the messages that searches have found, and places their streams' others after the epochs that were searched.
+func dropRepeats(inputs map[model.LaneID][]byte, streams []*doubted, found *uplink.Saved) {
+	searched, rests := map[model.CellID]*doubted{}, map[model.LaneID][]byte{}
+	for _, s := range streams {
+		if s.err != nil {
+			continue
+		} else if searched[s.cell], rests[s.cell.Lane()] = s, nil; s.read.last > 0 {
+			found.Add(uplink.Saved{First: s.read.lastBy, Last: s.read.lastBy, Repeated: true})
 		}
 	}
-	if job := g.known.peek(uint64(doubt.Cell.Job())); job != nil { // Earlier epochs may have expired.
-		from = max(from, job.start)
-	}
-	ctx, cancel := context.WithDeadline(ctx, giveUp)
-	defer cancel()
-	err := g.history.Tape(ctx, doubt.Cell, from, doubt.Through, func(inputs []byte) error {
-		for in := range model.Inputs(inputs) {
-			if in.Kind == model.KindClient && in.Source == source {
-				last = max(last, in.Seq)
-			} else if in.Kind == model.KindMarker && doubt.Before != 0 {
-				if marker, err := in.Seal(); err == nil && marker.Time > doubt.Before {
-					return errPastDoubt
-				}
-			}
-		}
-		return nil
-	})
-	switch {
-	case err == nil || errors.Is(err, errPastDoubt):
-		return last, nil
-	case from+shortSearch > doubt.Through:
-		return 0, refuse(connect.CodeUnavailable, "the history of job %d does not say yet whether it has this message already: %v", doubt.Cell.Job(), err)
-	}
-	return 0, doubt
-}
-
-// withoutRepeats drops a cell's messages through a number, and places its others after the epochs in doubt.
-func withoutRepeats(messages []byte, doubt *producer.ForgottenError, last uint64) (rest []byte) {
-	for in := range model.Inputs(messages) {
-		if in.Cell == doubt.Cell {
-			if in.Seq <= last {
+	for lane, rest := range rests {
+		for in := range model.Inputs(inputs[lane]) {
+			if s := searched[in.Cell]; s != nil && in.Seq <= s.read.last {
 				continue
+			} else if s != nil {
+				in.Prev, in.Epoch = max(in.Prev, s.read.last), max(in.Epoch, s.searchedThrough+1)
 			}
-			in.Prev, in.Epoch = max(in.Prev, last), max(in.Epoch, doubt.Through+1)
+			rest = in.Append(rest)
 		}
-		rest = in.Append(rest)
+		if inputs[lane] = rest; len(rest) == 0 {
+			delete(inputs, lane)
+		}
 	}
-	return rest
 }

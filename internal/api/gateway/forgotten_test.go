@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/client"
+	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/journal/producer"
 )
@@ -43,9 +44,12 @@ func TestAForgottenSessionIsLookedUpInTheJournal(t *testing.T) {
 			offer = (&model.Input{Kind: model.KindClient, Cell: cell, Source: test.source, Seq: seq, Epoch: model.Epoch(job.StartEpoch)}).Append(offer)
 		}
 		doubt := &producer.ForgottenError{Cell: cell, Through: through, Before: test.before}
-		last, err := c.gateways[0].recall(t.Context(), time.Now().Add(time.Minute), doubt, offer)
+		inputs, streams := map[model.LaneID][]byte{cell.Lane(): offer}, c.gateways[0].doubtedWith(doubt, offer)
+		c.gateways[0].recalls.Purge()
+		err := c.gateways[0].recall(t.Context(), time.Now().Add(time.Minute), streams)
+		dropRepeats(inputs, streams, new(uplink.Saved))
 		var rest []uint64
-		for in := range model.Inputs(withoutRepeats(offer, doubt, last)) {
+		for in := range model.Inputs(inputs[cell.Lane()]) {
 			if rest = append(rest, in.Seq); in.Prev+1 != rest[0] || in.Epoch <= through {
 				t.Errorf("%s: message %d follows %d, from epoch %d", name, in.Seq, in.Prev, in.Epoch)
 			}

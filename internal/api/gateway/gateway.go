@@ -90,6 +90,7 @@ type Gateway struct {
 	pauses   *pauses
 	lookUps  *lookUps
 	heard    *heardJobs
+	recalls  *recalls
 	laneNews laneNews
 	scripts  *scriptStates
 	owed     *owedAnswers
@@ -125,7 +126,7 @@ func Start(config Config) *Gateway {
 		door: newDoor(), programs: newPrograms(), known: newKnownJobs(), scripts: newScriptStates(), owed: newOwedAnswers(), effects: newEffects(), heard: newHeardJobs(),
 		largestPartMiB: uint32(min(cmp.Or(config.LargestPart>>20, cell.MaxMemoryMiB), cell.MaxMemoryMiB)),
 		records:        newRecordReaders(config.History, config.ReplayRoom), mux: http.NewServeMux(), stop: stop, foundingWorkers: config.Workers,
-		memberships: newMemberships(), configured: config.Journals, closed: ctx.Done(),
+		memberships: newMemberships(), recalls: newRecalls(), configured: config.Journals, closed: ctx.Done(),
 	}
 	g.lookUps, g.door.room = g.newLookUps(), roomOf(config.Memory)
 	g.tokens = access.NewTokens(config.Bootstrap, config.withLostRevocations(g.tokenLoader()))

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 
-	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/api/gateway/uplink"
 	"github.com/reprise-grid/reprise/internal/core/model"
 )
@@ -55,7 +54,7 @@ func (g *Gateway) saveBut(ctx context.Context, all pieces, left *leftovers) (sav
 		g.door.order.note(p.spans)
 		more, err := g.saveRecalling(ctx, saving, p.inputs, left)
 		if err != nil {
-			return saved, g.door.heedForMessages(access.CallerOf(ctx), err)
+			return saved, refusalOfMessages(err)
 		}
 		saved.Add(more)
 		g.begun.raise(uint64(more.Last))

@@ -59,16 +59,12 @@ func (d *door) heedForStarts(caller access.Caller, err error) error {
 	return v.refuse(now)
 }
 
-// heedForMessages is the same for messages, which are then turned away unread.
-func (d *door) heedForMessages(caller access.Caller, err error) error {
-	busy, refused := errors.AsType[producer.BusyError](err)
-	if !refused {
-		return err
+// refusalOfMessages gives a lane's refusal its time to retry. It is not remembered: it says nothing of other lanes, and only that one knows a repeat.
+func refusalOfMessages(err error) error {
+	if busy, refused := errors.AsType[producer.BusyError](err); refused {
+		return overloaded(producer.RetryAfter, busy)
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.allowanceOf(caller).refusedUntil = time.Now().Add(producer.RetryAfter)
-	return overloaded(producer.RetryAfter, busy)
+	return err
 }
 
 // unlessAccepted returns a refusal, or if it is that of a repeat, the job that the first attempt got. The refusals of a flood share their questions.

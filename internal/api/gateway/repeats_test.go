@@ -141,7 +141,7 @@ type longAgo struct {
 	session uint64
 }
 
-func (h longAgo) Tape(_ context.Context, cell model.CellID, _, _ model.Epoch, yield func([]byte) error) error {
+func (h longAgo) SparseTape(_ context.Context, cell model.CellID, _, _ model.Epoch, yield func([]byte) error) error {
 	return yield((&model.Input{Kind: model.KindClient, Cell: cell, Source: h.session, Seq: 1}).Append(nil))
 }
 

@@ -113,7 +113,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		err = sameSubmission(submit, job, compiledUnder, sameProgram)
 	}
 	if err == nil && plan != nil && job.Spec.GetHold() {
-		err = g.amendStudy(ctx, job, &reprisev1.AmendJobRequest{Hold: new(true)}, map[uint64]bool{})
+		err = g.holdEarlier(ctx, job)
 	}
 	if err != nil {
 		return nil, err

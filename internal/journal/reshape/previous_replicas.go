@@ -19,10 +19,10 @@ func (p *plan) mayGrowWith(id uint32) bool {
 	return false
 }
 
-// mayOweUnmarked suspects each node that is down and has left a data lane of one replica, for as long as its debt cannot be saved.
+// mayOweUnmarked suspects each node that is down and has left a data lane, for as long as its debt cannot be saved. The lane may have had no other replica.
 func (p *plan) mayOweUnmarked(id uint32) bool {
 	return !rules.InForce(p.next).SavesOwedFiles() && !p.node(id).GetUp() &&
 		slices.ContainsFunc(p.next.Lanes[model.ControlLane+1:], func(lane *journalpb.LaneConfig) bool {
-			return len(lane.Replicas) == 1 && slices.Contains(logbook.Leavers(lane), id)
+			return slices.Contains(logbook.Leavers(lane), id)
 		})
 }

@@ -115,3 +115,18 @@ func TestASoleReplicaThatHasHandedOverIsRemovedWhileItIsDown(t *testing.T) {
 	c.silence(1)
 	c.remove(false, "")
 }
+
+func TestDuringAnUpgradeARemovalWaitsForTheFilesOfALaneThatHasGrown(t *testing.T) {
+	c := newSoleReplica(t, 5)
+	replicate := func(nodes ...string) {
+		for lane := range uint32(len(c.topology.Lanes)) {
+			c.command(&reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Replicas{Replicas: &reprisev1.SetReplicas{Lane: lane, Nodes: nodes}}})
+		}
+	}
+	replicate("journal-1", "journal-2", "journal-3")
+	c.silence(1)
+	c.pass(time.Hour)
+	replicate("journal-2", "journal-3")
+	c.drain()
+	c.remove(false, acceptAdvice)
+}

@@ -26,6 +26,7 @@ from, and *early trials* are the measurements behind it.
 | [agreed-checkpoints](agreed-checkpoints.md) | What a checkpoint's digest covers, and who checks it |
 | [one-protocol](one-protocol.md) | Upgrades that roll from the last release, and one switch that ends them |
 | [freezing-a-release](freezing-a-release.md) | Moving to semantics 7 what had changed a released version in place, and serving two earlier releases |
+| [ending-a-protocol](ending-a-protocol.md) | Running only beside the last release, and keeping out of a cluster of it that was never finalized |
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
 | [zones](zones.md) | One chooser keeps each zone to a minority; problems by cause |
 | [one-admission-rule](one-admission-rule.md) | Windows that learn the cluster's pace, owners' turns, joined repeats and early refusals |

@@ -28,7 +28,7 @@ New fields and messages between nodes are hints that an old node skips, so they 
 |---|---|
 | Run only beside 00ee13eb, as the design says | Not yet. Bugs of the upgrade from 794c98bf were still open, and a cluster of 00ee13eb that was never finalized would need a full stop. |
 | Switch from 5 to 6, and then to 7 | Not built. It is a second irreversible step, and no node that could use the stage between is left by then. |
-| **Serve 5, 6 or 7, and switch straight to 7** | Chosen. `rules.Oldest` is the floor, and nothing else needed to know. It doubles the rolling tests, which run side by side. |
+| **Serve 5, 6 or 7, and switch straight to 7** | Chosen. `rules.Oldest` is the floor, and nothing else needed to know. It doubles the rolling tests, which run side by side. [That has since ended](ending-a-protocol.md). |
 
 ## How it was checked
 

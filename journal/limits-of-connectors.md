@@ -25,8 +25,7 @@ An agent that is cut off from a leader, and one that ignores it, send the same m
 
 **This is no limit.** It [moves for neither](bugs/an-agent-could-move-a-lead.md), and a follower serves both.
 
-**It is one while a lane has a replica of the last release.** That passes nothing on, and serves an agent only as the leader. If an agent says that it reaches no other kind, it is served by a move or not at all,
-and a cut from the zone that was upgraded first is likelier than a lie. So the lead moves to the old replica, ever more slowly. An old leader also heeds agents by its own rules. Both end with the lane's last old replica, without `finalize`.
+It was one beside a replica of 794c98bf, which passed nothing on. [Those no longer run beside this release](ending-a-protocol.md).
 
 ## Posting to a rationed job
 

@@ -86,7 +86,7 @@ The lineage's number, as the third release told it to clients, went too and came
 ## For the next release
 
 1. Give `platform/pki/protocols.go` a new protocol, and add the release to `test/e2e/release_test.go`. If the Python client has changed, raise scripts' `Edition`, and `MayGoBack`.
-2. To stop running beside a release, raise `oldest` in `core/rules/inforce.go`, and take its protocol out of `PreviousSemantics`. Its agents are then refused, and told to upgrade. [794c98bf is still served](freezing-a-release.md).
+2. To stop running beside a release, raise `oldest` in `core/rules/inforce.go`, and take its protocol out of `PreviousSemantics`. Its agents are then refused, and told to upgrade. [A cluster that still has its rules](ending-a-protocol.md) is kept apart.
 3. Delete what serves only its nodes. The protocols have the same frames, so no second encoding exists. Branches for mixed clusters are in files named `previous*.go`. Of those, `api/access/previous.go` stays, as it is the fence.
 
 ## The full stop

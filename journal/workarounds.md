@@ -13,7 +13,6 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A bucket that takes 0.3 s or more for each request [falls ever further behind](bugs/a-slow-bucket-fell-behind.md). | Use a nearer one. | |
 | A restore does not name the files of a job that were only on a lane which lost every replica. `replay --archive` misses a deleted tail if an earlier one of its segment is left, and a file of an earlier release whose claim is lost too. | Check recent jobs with `reprise source`. | |
 | An `unshare`, a hold or a revocation succeeds while the archive is down, so [a recovery or restore can undo it](bugs/a-recovery-undid-an-unshare-or-a-hold.md). Only the first two warn. | Repeat recent changes afterwards. | `TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived` |
-| During an upgrade from 794c98bf, `cluster remove` gives up the files of a node that died just after its lane grew from one replica. | Finalize before you grow a lane. | `TestDuringAnUpgradeARemovalWaitsForTheFilesOfALaneThatHasGrown` |
 | On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | |
 | The old cluster's horizon deletes the history of one that was restored with `--no-copy`. | Let the restore copy. | |
 | A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | |
@@ -83,7 +82,6 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | After `reprise cluster finalize`, a runner, an idle worker or a spare journal node of the old release gets no work, but [does not exit](one-protocol.md#nodes-that-are-down). | Upgrade it. `reprise cluster` names it. |
-| During an upgrade, an agent can cause a node of the old release to [become a lane's leader](limits-of-connectors.md#an-agent-that-lies-about-its-links). | Upgrade the remaining journal nodes. |
 | After a recovery, a client from the first three releases may keep getting `data_loss`. | Open a new client. |
 | A change of the topology that a node of the last release takes [has `121:0` in its act](bugs/a-late-copy-undid-an-unshare.md). | Ignore it. |
 

@@ -24,7 +24,7 @@ func (in *incarnation) edition(ctx context.Context, r *record.Record, l *lender)
 		return editionOf(l.record), nil
 	case in.options.Hosted.Folder != "":
 		if semantics, err := in.api.Semantics(ctx); err != nil || hosting.MayGoBack(semantics) {
-			return hosting.CommonEdition(semantics), err
+			return hosting.CommonEdition, err
 		}
 	}
 	return editionOf(r), nil

@@ -248,9 +248,8 @@ def test_a_copy_beyond_the_quota_is_named_and_the_job_stands(run_cells, client):
     assert ran.state == "succeeded" and "executed.ipynb" in warning and "files_mib" in warning
 
 
-@pytest.mark.parametrize("release", ["794c98bf", "00ee13eb"])
-def test_the_last_release_never_gets_to_run_a_notebook(book, binary, tmp_path, release):
-    released, path = build(unpack(release, tmp_path)), book("print('ran')")
+def test_the_last_release_never_gets_to_run_a_notebook(book, binary, tmp_path):
+    released, path = build(unpack("00ee13eb", tmp_path)), book("print('ran')")
     folder = ["--dir", tmp_path / "grid"]
     environment = os.environ | {"REPRISE_CONFIG": str(tmp_path / "grid" / "client.json")}
 

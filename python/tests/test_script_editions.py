@@ -14,7 +14,7 @@ from script_runs import PRELUDE, printed
 
 from reprise.qiskit import runtime
 
-# These have editions 0 and 1. Clusters of both can upgrade to this release while they serve.
+# These have editions 0 and 1. Clusters of the sixth can upgrade to this release while they serve.
 FIFTH_RELEASE, SIXTH_RELEASE = "794c98bf", "00ee13eb"
 
 # Each line of output depends on something that has changed since.
@@ -67,9 +67,14 @@ def fifth_release(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def grid(binary, fifth_release, tmp_path_factory):
+def sixth_release(tmp_path_factory):
+    return build(unpack(SIXTH_RELEASE, tmp_path_factory.mktemp("release")))
+
+
+@pytest.fixture(scope="module")
+def grid(binary, sixth_release, tmp_path_factory):
     """Has been upgraded, and not finalized."""
-    grid = Cluster(fifth_release, tmp_path_factory.mktemp("upgraded") / "grid", runners=1)
+    grid = Cluster(sixth_release, tmp_path_factory.mktemp("upgraded") / "grid", runners=1)
     grid.binary = binary
     grid.environment["PATH"] = f"{binary.parent}{os.pathsep}{os.environ['PATH']}"
     with grid.killed(*NODES):
@@ -141,8 +146,8 @@ print("done")
 """
 
 
-def test_what_the_sixth_release_recorded_resumes_and_reruns(binary, command, tmp_path):
-    python, sixth_release = ("--python", sys.executable), build(unpack(SIXTH_RELEASE, tmp_path))
+def test_what_the_sixth_release_recorded_resumes_and_reruns(binary, sixth_release, command, tmp_path):
+    python = "--python", sys.executable
     (tmp_path / "work/main.py").write_text(PRELUDE + CHANGED_SINCE_THE_SIXTH)
     first, report = command(sixth_release, "run", "main.py", *python)
     assert "signal 9" in report["error"], report
@@ -200,28 +205,28 @@ def finalize(grid):
     eventually(lambda: subprocess.run([grid.binary, "cluster", "finalize"], env=grid.environment).returncode == 0)
 
 
-def test_a_job_goes_back_to_the_fifth_releases_runner_until_the_switch(grid, binary, fifth_release, command):
+def test_a_job_goes_back_to_the_sixth_releases_runner_until_the_switch(grid, binary, sixth_release, command):
     ending = "import time\nif time.time() < reprise.now(): reprise.save('begun', 1), time.sleep(600)"
     _, report = command(binary, "submit", "main.py", "--await-runner", ending=ending)
     job = grid.operator.job(report["job"])
     with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
         eventually(lambda: job.status().state == "running" and "begun" in job.outputs)
-    grid.binary = fifth_release
+    grid.binary = sixth_release
     with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
         grid.binary = binary
         job.result(3 * PATIENCE_S)
-    assert "status False" in printed(grid.operator, job.id)
+    assert any(line.startswith("limit raised") for line in printed(grid.operator, job.id))
 
     with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
         finalize(grid)
         _, report = command(binary, "submit", "main.py", "--await-runner", ending="")
-        assert "status True" in printed(grid.operator, report["job"])
+        assert "limit 9" in printed(grid.operator, report["job"])
 
 
-def test_a_jobs_time_is_kept_after_it_with_an_agent_of_the_fifth_release(grid, binary, fifth_release):
+def test_a_jobs_time_is_kept_after_it_with_an_agent_of_the_sixth_release(grid, binary, sixth_release):
     with Runner(grid, "runner-1", "--cores=2", "--memory=8G"):
         finalize(grid)
-    grid.binary = fifth_release
+    grid.binary = sixth_release
     with grid.killed("agent-2"):
         pass
     grid.binary = binary

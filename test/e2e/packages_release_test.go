@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/core/hosting"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -28,7 +29,7 @@ func askForPackages(t *testing.T, r release) {
 	old.ok("down")
 	upgraded.ok("up", "--detach")
 	upgraded.write("edition.py", "import json, os, reprise\nreprise.set_result(json.loads(os.environ['REPRISE_SCRIPT'])['edition'])")
-	upgraded.json("submit", "edition.py", "--wait").is("result", r.semantics-fifthRelease.semantics)
+	upgraded.json("submit", "edition.py", "--wait").is("result", hosting.CommonEdition)
 	upgraded.change("finalize")
 	upgraded.json("submit", "edition.py", "--wait").is("result", record.Edition)
 	upgraded.json("submit", "main.py", "--wait").is("result", 1)

@@ -35,7 +35,7 @@ var releases = []release{
 	newRelease("00ee13eb", 6),
 }
 
-var fifthRelease = releases[4]
+var fifthRelease, sixthRelease = releases[4], releases[5]
 
 // rolls reports whether the release's nodes can run beside this one's.
 func (r release) rolls() bool { return r.semantics >= int(rules.Oldest().Version()) }
@@ -240,7 +240,7 @@ func upgradeUnderLoad(r release, old, u user, stop func()) {
 		f := value{u.T, fault}
 		// From semantics 4, an agent that is stopped cleanly says so, and from 6 it hands over.
 		reason, detail := f.text("reason"), f.text("detail")
-		stopped := r.semantics >= 4 && strings.HasSuffix(detail, " was stopped") || r.drains() && strings.Contains(detail, "has handed over its windows")
+		stopped := r.semantics >= 4 && strings.HasSuffix(detail, " was stopped") || r.semantics >= 6 && strings.Contains(detail, "has handed over its windows")
 		if !strings.HasPrefix(reason, "agent_") && (reason != "provider_outage" || !stopped) {
 			reasons = append(reasons, reason)
 		}

@@ -26,9 +26,6 @@ func besideEachRelease(t *testing.T, test func(*testing.T, release)) {
 	}
 }
 
-// drains reports whether a release's agents can drain, and have standbys.
-func (r release) drains() bool { return r.semantics >= 6 }
-
 // steady measures in one window until it is asked, and then returns whether all went well.
 const steady = `
 def measure(window):
@@ -168,10 +165,6 @@ func rollForwardAndBack(t *testing.T, r release) {
 	goesOnPromptly("through the switch")
 
 	u.json("reservations", "--device", "alpha/q0").is("reservations.#", 1, "reservations.0.id", windows)
-	if !r.drains() {
-		u.fails("cannot drain", "cluster", "drain", "agent-1")
-		u.fails("alpha/q0 has a window until", "cluster", "may-stop", "agent-1", "--timeout", "3s")
-	}
 	u.ok("send", holder, "0")
 	u.json("status", holder, "--wait").is("state", "succeeded")
 	u.books("beta/q1", 600)
@@ -247,9 +240,6 @@ func switchWithoutSome(t *testing.T, r release) {
 	u.change("wait")
 	u.eventually("the spare serves again", func() bool { return u.submitsThrough(3) == nil })
 	u.json("send", counter, "2", "--reply").is("reply", 7)
-	if !r.drains() {
-		u.fails("cannot have a standby", "node", "agent-1", "--standby", "--cluster", cluster.Path(), "--data", t.TempDir())
-	}
 	u.json("status", u.books("alpha/q0", 2), "--wait").is("result", true)
 	u.json("replay").replayed()
 }

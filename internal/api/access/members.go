@@ -21,6 +21,8 @@ import (
 type Members struct {
 	adopting sync.Mutex
 	latest   atomic.Pointer[membership]
+	// metUnfinalized says that a node of an earlier release has been refused while the topology had rules that this one does not serve.
+	metUnfinalized atomic.Bool
 }
 
 type membership struct {

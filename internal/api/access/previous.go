@@ -17,6 +17,9 @@ import (
 // replica meets none, and would serve clients under the old ones. So it is heard only as far as it needs to be
 // named in the status, and to come to what stops it. A worker does nothing before it has a copy to run.
 func (m *Members) AllowPrevious(from model.NodeID, semantics uint32, msg proto.Message) error {
+	if m.predatesOldest() {
+		return m.allowUnfinalized(msg)
+	}
 	if from.Role() != model.Journal || rules.InForce(m.Topology()).Version() <= semantics {
 		return nil
 	}
@@ -26,3 +29,20 @@ func (m *Members) AllowPrevious(from model.NodeID, semantics uint32, msg proto.M
 	}
 	return upgrade.TooOld(from.String())
 }
+
+// predatesOldest reports whether the latest topology that this node knows has rules that it does not serve.
+func (m *Members) predatesOldest() bool { return m.Topology().Semantics < rules.Oldest().Version() }
+
+// allowUnfinalized keeps a node out of a cluster whose upgrade to the earlier release was never finalized. It would write what those
+// rules lack, and as the leader, make the switch that ends all the others. Its topology may only be stale, so it can still hear of a later one.
+func (m *Members) allowUnfinalized(msg proto.Message) error {
+	switch msg.(type) {
+	case *reprisev1.NodeStatus, *meshpb.NodeStatuses, *meshpb.StatusNoted, *meshpb.GetTopology, *journalpb.Topology:
+		return nil
+	}
+	m.metUnfinalized.Store(true)
+	return upgrade.ErrUnfinalized
+}
+
+// Unfinalized reports whether this node keeps out of such a cluster.
+func (m *Members) Unfinalized() bool { return m.metUnfinalized.Load() && m.predatesOldest() }

@@ -64,9 +64,6 @@ func (g *Gateway) notifyOn(date func() *historypb.NoticeDate, job *reprisev1.Job
 
 // noticeDate returns a seal that comes after all that the grid has answered, or nil.
 func (g *Gateway) noticeDate(ctx context.Context) *historypb.NoticeDate {
-	if !g.Rules().DatesNotices() {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noticeWait)
 	defer cancel()
 	for present, err := g.askHorizon(ctx); err == nil; err = ctx.Err() {

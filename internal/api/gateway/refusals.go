@@ -70,13 +70,8 @@ func refusalOfMessages(err error) error {
 // unlessAccepted returns a refusal, or if it is that of a repeat, the job that the first attempt got. The refusals of a flood share their questions.
 // A refusal says that the submission was never accepted, so it needs a look-up that has succeeded.
 func (g *Gateway) unlessAccepted(ctx context.Context, submit *journalpb.Submit, refusal error) (job *reprisev1.Job, err error) {
-	mayHaveJob := true
-	if g.Rules().FindsManyRequests() {
-		var found lookedUp
-		found, err = g.lookUps.grid.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
-		mayHaveJob, err = found.job != nil, cmp.Or(err, found.err)
-	}
-	if mayHaveJob && err == nil {
+	found, err := g.lookUps.grid.Ask(ctx, &journalpb.RequestName{Owner: submit.Owner, RequestId: submit.RequestId})
+	if err = cmp.Or(err, found.err); found.job != nil && err == nil {
 		job, err = g.admitted(ctx, submit)
 	}
 	if err != nil {

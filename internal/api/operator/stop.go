@@ -10,8 +10,8 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/journal/reshape"
+	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 )
 
 // DefaultLease leaves time to patch and reboot a machine.
@@ -28,11 +28,13 @@ func (c Cluster) LeaseStop(ctx context.Context, lease *reprisev1.LeaseStop) erro
 	if err != nil {
 		return err
 	}
-	if old := JournalBefore(status, rules.Oldest().Version()); old != nil {
-		return fmt.Errorf("%s runs the earlier release %s, which this one cannot work beside; to upgrade, stop every node and agent, and then start them all",
-			old.Node, old.Release)
+	if err := upgrade.Obstacle(status); err != nil {
+		return err
 	}
 	id, _ := model.ParseNode(lease.Node) // The cluster refuses a bad name.
+	if err := upgrade.Stranded(status); err != nil && id.Role() != model.Agent && lease.Lasts.AsDuration() != 0 {
+		return err
+	}
 	if id != 0 && id.Role() != model.Journal && !slices.ContainsFunc(status.Nodes, func(n *reprisev1.NodeStatus) bool { return n.Node == lease.Node }) {
 		if err := c.CheckName(ctx, id); err != nil {
 			return err

@@ -16,8 +16,11 @@ func (c Cluster) Finalize(ctx context.Context, ignoreDown bool) (semantics uint3
 	if err != nil {
 		return 0, false, err
 	}
+	if err := upgrade.Obstacle(status); err != nil {
+		return 0, false, err
+	}
 	// A journal node of the old release would not understand the request.
-	if status.Semantics < model.Semantics && JournalBefore(status, model.Semantics) != nil {
+	if status.Semantics < model.Semantics && slices.ContainsFunc(status.Nodes, isOldJournal) {
 		return 0, false, upgrade.Refusal(status, nil, ignoreDown)
 	}
 	finalize := &reprisev1.ChangeTopologyRequest_Finalize{Finalize: &reprisev1.FinalizeUpgrade{IgnoreDown: ignoreDown}}
@@ -31,14 +34,8 @@ func (c Cluster) Finalize(ctx context.Context, ignoreDown bool) (semantics uint3
 	return after.Semantics, false, c.await(ctx, nothing, nothing)
 }
 
-// JournalBefore returns a journal node that is up and knows only earlier semantics than those, if the status shows any.
-func JournalBefore(status *reprisev1.GetClusterResponse, semantics uint32) *reprisev1.NodeStatus {
-	for _, node := range status.GetNodes() {
-		if overview.Role(node) == model.Journal && node.Up && node.Semantics < semantics {
-			return node
-		}
-	}
-	return nil
+func isOldJournal(node *reprisev1.NodeStatus) bool {
+	return overview.Role(node) == model.Journal && node.Up && node.Semantics < model.Semantics
 }
 
 // WarnOfUpgrade adds the warnings that a node of the old release cannot give, once an upgrade has begun.

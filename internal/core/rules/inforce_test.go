@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyAFullStopUpgradeSwitchesByItself(t *testing.T) {
-	for left, want := range map[uint32]Set{0: Latest(), oldest - 1: Latest(), oldest: Oldest(), model.Semantics - 1: Previous(), model.Semantics + 1: Latest()} {
+	for left, want := range map[uint32]Set{0: Latest(), oldest - 1: Latest(), oldest: Oldest(), model.Semantics: Latest(), model.Semantics + 1: Latest()} {
 		if got := Served(left); got != want {
 			t.Errorf("a journal left under %d is served under %d, not %d", left, got.Version(), want.Version())
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -216,7 +215,7 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	h.pushMarkers()
 	if hadInputs {
 		h.toOwnLane(control.GridAt(seal.Epoch))
-		if !h.leading() && rules.Of(seal).PacesByTwoGrids() {
+		if !h.leading() {
 			h.toLeader(&meshpb.Executed{Epoch: uint64(seal.Epoch)})
 		}
 	}

@@ -639,7 +639,7 @@ type JournalNode struct {
 	ApiAddress  string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	// While it is drained: the node that an operator has chosen to take its replicas.
 	Successor uint32 `protobuf:"varint,10,opt,name=successor,proto3" json:"successor,omitempty"`
-	// The version of the topology that last took it back after a drain, or 0.
+	// No longer written. It was the version of the topology that last took the node back after a drain.
 	ResumedIn uint64 `protobuf:"varint,11,opt,name=resumed_in,json=resumedIn,proto3" json:"resumed_in,omitempty"`
 	// From semantics 6: it was a data lane's sole replica, and has not yet said that the lane's files have followed a change of that.
 	OwesFiles     bool `protobuf:"varint,120,opt,name=owes_files,json=owesFiles,proto3" json:"owes_files,omitempty"`

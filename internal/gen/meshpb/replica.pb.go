@@ -56,8 +56,6 @@ type ReplicaMessage struct {
 	Held uint64 `protobuf:"varint,22,opt,name=held,proto3" json:"held,omitempty"`
 	// What the packets lost on their way to the receiver are taken to add to a round trip.
 	LossDelay int64 `protobuf:"varint,23,opt,name=loss_delay,json=lossDelay,proto3" json:"loss_delay,omitempty"`
-	// The sender, of the last release, finds the leader of this term slow, and asks it for the lead.
-	AsksIn uint64 `protobuf:"varint,24,opt,name=asks_in,json=asksIn,proto3" json:"asks_in,omitempty"`
 	// The receiver is to pass this message's append on to another follower.
 	Onward *Onward `protobuf:"bytes,25,opt,name=onward,proto3" json:"onward,omitempty"`
 	// With no body, the message only introduces the sender's run.
@@ -229,13 +227,6 @@ func (x *ReplicaMessage) GetHeld() uint64 {
 func (x *ReplicaMessage) GetLossDelay() int64 {
 	if x != nil {
 		return x.LossDelay
-	}
-	return 0
-}
-
-func (x *ReplicaMessage) GetAsksIn() uint64 {
-	if x != nil {
-		return x.AsksIn
 	}
 	return 0
 }
@@ -783,10 +774,7 @@ type ReplicaReport struct {
 	// A term that the sender has written to its disk since it started.
 	SavedTerm uint64 `protobuf:"varint,21,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
 	// The sender takes no more entries from the leader of an earlier term than this, and last_index covers all that it took.
-	LeftForTerm uint64 `protobuf:"varint,22,opt,name=left_for_term,json=leftForTerm,proto3" json:"left_for_term,omitempty"`
-	// The sender has just heard a majority whose disks take writes, its own among them.
-	ReachesWriters bool `protobuf:"varint,23,opt,name=reaches_writers,json=reachesWriters,proto3" json:"reaches_writers,omitempty"`
-	// The last release has none, and goes by reaches_writers.
+	LeftForTerm   uint64    `protobuf:"varint,22,opt,name=left_for_term,json=leftForTerm,proto3" json:"left_for_term,omitempty"`
 	Standing      *Standing `protobuf:"bytes,190,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -925,13 +913,6 @@ func (x *ReplicaReport) GetLeftForTerm() uint64 {
 		return x.LeftForTerm
 	}
 	return 0
-}
-
-func (x *ReplicaReport) GetReachesWriters() bool {
-	if x != nil {
-		return x.ReachesWriters
-	}
-	return false
 }
 
 func (x *ReplicaReport) GetStanding() *Standing {
@@ -1324,7 +1305,7 @@ var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xa0\b\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\x8d\b\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -1346,8 +1327,7 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\blateness\x18\x15 \x01(\x03R\blateness\x12\x12\n" +
 	"\x04held\x18\x16 \x01(\x04R\x04held\x12\x1d\n" +
 	"\n" +
-	"loss_delay\x18\x17 \x01(\x03R\tlossDelay\x12\x17\n" +
-	"\aasks_in\x18\x18 \x01(\x04R\x06asksIn\x12/\n" +
+	"loss_delay\x18\x17 \x01(\x03R\tlossDelay\x12/\n" +
 	"\x06onward\x18\x19 \x01(\v2\x17.reprise.mesh.v1.OnwardR\x06onward\x122\n" +
 	"\x04raft\x18\v \x01(\v2\x1c.reprise.mesh.v1.RaftMessageH\x00R\x04raft\x125\n" +
 	"\x05probe\x18\f \x01(\v2\x1d.reprise.mesh.v1.ReplicaProbeH\x00R\x05probe\x128\n" +
@@ -1358,7 +1338,7 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\x06detour\x18  \x01(\v2\x17.reprise.mesh.v1.DetourH\x00R\x06detour\x128\n" +
 	"\bhandover\x18\xbe\x01 \x01(\v2\x19.reprise.mesh.v1.HandoverH\x00R\bhandoverB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\v\"g\n" +
+	"\x10\vJ\x04\b\x18\x10\x19\"g\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x129\n" +
@@ -1390,7 +1370,7 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\aabsence\x18\x01 \x01(\v2\x1b.reprise.journal.v1.AbsenceR\aabsence\x12\x1d\n" +
 	"\n" +
 	"least_term\x18\x02 \x01(\x04R\tleastTerm\x12\x16\n" +
-	"\x06survey\x18\x03 \x01(\bR\x06survey\"\x8f\x05\n" +
+	"\x06survey\x18\x03 \x01(\bR\x06survey\"\xec\x04\n" +
 	"\rReplicaReport\x12\x1f\n" +
 	"\vprobe_stamp\x18\x01 \x01(\x03R\n" +
 	"probeStamp\x12\x1b\n" +
@@ -1415,9 +1395,8 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"has_leader\x18\x14 \x01(\bR\thasLeader\x12\x1d\n" +
 	"\n" +
 	"saved_term\x18\x15 \x01(\x04R\tsavedTerm\x12\"\n" +
-	"\rleft_for_term\x18\x16 \x01(\x04R\vleftForTerm\x12'\n" +
-	"\x0freaches_writers\x18\x17 \x01(\bR\x0ereachesWriters\x126\n" +
-	"\bstanding\x18\xbe\x01 \x01(\v2\x19.reprise.mesh.v1.StandingR\bstanding\"^\n" +
+	"\rleft_for_term\x18\x16 \x01(\x04R\vleftForTerm\x126\n" +
+	"\bstanding\x18\xbe\x01 \x01(\v2\x19.reprise.mesh.v1.StandingR\bstandingJ\x04\b\x17\x10\x18\"^\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04sick\x18\x01 \x01(\bR\x04sick\x12\x14\n" +
 	"\x05delay\x18\x02 \x01(\x03R\x05delay\x12\x12\n" +

@@ -302,7 +302,7 @@ func needsNoHashes(written, latest rules.Set) bool {
 // awaitHashes waits for a segment's under the early rules, by which a divergence could still make carried bytes into recorded inputs. A switch ends the wait.
 func (a *Archiver) awaitHashes(ctx context.Context, segment *historypb.Summary) (history.Head, error) {
 	written, err := a.Index.RulesOf(ctx, segment)
-	needless := func() bool { return needsNoHashes(written, rules.InForce(a.Index.Journal.Topology())) }
+	needless := func() bool { return needsNoHashes(written, rules.Named(a.Index.Journal.Topology().GetSemantics())) }
 	if err != nil || needless() {
 		return history.Head{}, err
 	}

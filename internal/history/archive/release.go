@@ -54,7 +54,7 @@ func (a *Archiver) compact(ctx context.Context) error {
 			break
 		}
 		// The log is kept while a stalled lane holds the hashes back, and new segments must not wait for them.
-		if segment.End.Epoch > uint64(lane.Seal().Chained) && needsNoHashes(rules.Of(lane.Seal()), rules.InForce(lane.Journal.Topology())) {
+		if segment.End.Epoch > uint64(lane.Seal().Chained) && needsNoHashes(rules.Of(lane.Seal()), rules.Named(lane.Journal.Topology().GetSemantics())) {
 			break
 		}
 		if !overdue {

@@ -86,7 +86,7 @@ func (s *standstill) step(ctx context.Context) error {
 		s.progress, s.progressAt = progress, time.Now()
 	}
 	// A backlog that is on its way as segments is not sent twice.
-	if time.Since(s.committedAt) < stalledAfter || !rules.InForce(s.Index.Journal.Topology()).ArchivesUnverified() ||
+	if time.Since(s.committedAt) < stalledAfter || !rules.Named(s.Index.Journal.Topology().GetSemantics()).ArchivesUnverified() ||
 		!s.failing() && s.Archived() < s.Index.Closed() && time.Since(s.progressAt) < stalledAfter {
 		return nil
 	}

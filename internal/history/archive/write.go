@@ -118,7 +118,7 @@ func layOut(ctx context.Context, object io.Writer, receipt *historypb.Receipt, i
 	if err != nil {
 		return err
 	}
-	if lane.Lane != model.ControlLane && (byCell(lane, books) || needsNoHashes(inForce, rules.InForce(lane.Journal.Topology()))) {
+	if lane.Lane != model.ControlLane && (byCell(lane, books) || needsNoHashes(inForce, rules.Named(lane.Journal.Topology().GetSemantics()))) {
 		w.stripe = &stripe{streams: map[uint64]*stream{}}
 	}
 	var stripped []byte

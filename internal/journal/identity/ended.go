@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -77,8 +76,6 @@ func (r *Record) hearOfEnded(from model.NodeID, said *journalpb.Identity) {
 			members := slices.DeleteFunc(slices.Clone(tellers), r.isRemoved)
 			if len(tellers) > 0 && len(members) == 0 || from.Role() == model.Worker && r.leavesToArchive(lineage) {
 				continue
-			} else if !rules.InForce(r.topology).NamesTellers() {
-				members = nil
 			}
 			noteEnded(next, lineage, members)
 		}

@@ -13,7 +13,7 @@ import (
 
 // stranded reports whether a node is an agent for which one must.
 func (l *Lane) stranded(node model.NodeID) bool {
-	return node.Role() == model.Agent && l.links.Fails(node, l.log.Leader) && l.links.Forwards(l.log.Leader)
+	return node.Role() == model.Agent && l.links.Fails(node, l.log.Leader)
 }
 
 // findWay is called with each word of a node's reach.

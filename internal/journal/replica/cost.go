@@ -52,8 +52,6 @@ type link struct {
 	briefTrip, briefUntil time.Duration
 	// From its latest message.
 	roundTrip, diskDelay, lossDelay, backlog time.Duration
-	// asksIn is the term whose leader it has asked for the lead, or 0.
-	asksIn uint64
 
 	// ownLossDelay is for the packets that this node sends it, as of lossAt.
 	ownLossDelay, lossAt time.Duration
@@ -67,7 +65,6 @@ type link struct {
 
 func (g *Group) measure(p *peer, m *meshpb.ReplicaMessage) {
 	p.diskDelay, p.lossDelay, p.backlog = time.Duration(m.GetDiskDelay()), time.Duration(m.GetLossDelay()), time.Duration(m.GetBacklog())
-	p.asksIn = m.GetAsksIn()
 	if g.now >= p.lossAt+lossEvery {
 		p.ownLossDelay, p.lossAt = time.Duration(g.env.Loss(p.node)*float64(lossCost)), g.now
 	}

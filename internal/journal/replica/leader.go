@@ -121,7 +121,6 @@ func (g *Group) following(p *peer) bool {
 
 func (g *Group) checkLeadership() {
 	lead := &g.lead
-	g.yieldToPrevious()
 	if lead.successor != 0 && g.reached(lead.handoverBy) {
 		g.abandonHandover()
 		return

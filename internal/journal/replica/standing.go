@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -107,7 +106,7 @@ func (g *Group) ownStanding(reaches func(*peer) bool) *meshpb.Standing {
 
 func (g *Group) addStanding(report *meshpb.ReplicaReport) {
 	own := g.ownStanding(g.answersSurveys)
-	report.Standing, report.ReachesWriters = own, !own.Sick
+	report.Standing = own
 	if g.leader != 0 && g.leader != g.self {
 		// Before its first survey has been answered, a follower has only its older measures.
 		report.LeaderSlow = leads.Worse(g.peer(g.leader).latestCost(), g.commitCost(func(p *peer) bool { return p.node != g.leader }))
@@ -139,8 +138,8 @@ func (g *Group) table() leads.Table {
 		p := g.peer(model.NodeID(voters[(i+int(g.config.Lane))%len(voters)]))
 		if p.report.GetFromRun() != p.run {
 			g.lead.review.newsAt = max(g.lead.review.newsAt, p.runSince)
-		} else if report := p.report.GetReport(); report != nil && keepingUp[p.node] && g.isWanted(p.node) && p.via == 0 {
-			t.Others = append(t.Others, row(p.node, cmp.Or(report.Standing, previousStanding(p, own))))
+		} else if report := p.report.GetReport(); report.GetStanding() != nil && keepingUp[p.node] && g.isWanted(p.node) && p.via == 0 {
+			t.Others = append(t.Others, row(p.node, report.Standing))
 		}
 	}
 	return t

@@ -157,22 +157,3 @@ func TestAHandoverTakesThreeRoundTrips(t *testing.T) {
 		}
 	}
 }
-
-func TestAReplicaOfTheLastReleaseGetsTheLeadOnlyIfItAsks(t *testing.T) {
-	t.Parallel()
-	c := warm(t, 1, 3, preferFirst, withCores(2, 8, 8))
-	var asksIn uint64
-	c.sim.Filter = func(from, _ actor.Addr, msg any) bool {
-		if m := direct(msg); m != nil && from.Node != node(1) {
-			if m.AsksIn = asksIn; m.GetReport() != nil {
-				m.GetReport().Standing = nil
-			}
-		}
-		return true
-	}
-	if c.sim.Run(20 * time.Second); c.moves() > 0 {
-		t.Fatal("it was handed a lead that it would give back")
-	}
-	asksIn = c.leader(0).Term()
-	c.await(100*ms, "the handover", func() bool { return c.moves() == 1 })
-}

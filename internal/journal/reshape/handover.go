@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 )
 
 // A replica leaves a lane only while one that stays has the files. A sole replica has no such partner, and its files follow only once the
@@ -12,7 +11,7 @@ import (
 
 // noteDebt comes before a lane is given those replicas.
 func (p *plan) noteDebt(lane int, next []uint32) {
-	if now := p.next.Lanes[lane].Replicas; lane != int(model.ControlLane) && len(now) == 1 && !slices.Equal(now, next) && rules.InForce(p.next).SavesOwedFiles() {
+	if now := p.next.Lanes[lane].Replicas; lane != int(model.ControlLane) && len(now) == 1 && !slices.Equal(now, next) {
 		p.journal(now[0]).OwesFiles = true
 	}
 }
@@ -31,7 +30,7 @@ func (p *plan) awaitHandover(id uint32) {
 	switch owed := filesOwed(p.node(id)); {
 	case owed != "":
 		p.await("%s", owed)
-	case !p.journal(id).OwesFiles && !p.mayOweUnmarked(id):
+	case !p.journal(id).OwesFiles:
 	case p.node(id).GetUp():
 		p.await("%s has yet to hand over its files", name(id))
 	case !p.acceptsLoss:

@@ -167,12 +167,6 @@ func (p *plan) setReplicas(set *reprisev1.SetReplicas) error {
 		}
 		target = append(target, uint32(id))
 	}
-	present := p.next.Lanes[set.Lane].Replicas
-	for _, id := range target {
-		if len(target) > len(present) && !p.mayGrowWith(id) { // A present one may have come by a move, which does not wait.
-			return nil
-		}
-	}
 	p.move(int(set.Lane), target)
 	return nil
 }

@@ -63,14 +63,14 @@ func (c *soleReplica) remove(acceptLoss bool, awaited string) {
 const acceptAdvice = "`reprise cluster remove --accept-loss journal-1`"
 
 func TestARemovalWaitsForASoleReplicaThatWentDownWithItsFiles(t *testing.T) {
-	for _, semantics := range []uint32{5, 6} {
+	for _, semantics := range []uint32{6, 7} {
 		for _, returns := range []bool{false, true} {
 			t.Run(fmt.Sprint("semantics ", semantics, ", it returns: ", returns), func(t *testing.T) {
 				c := newSoleReplica(t, semantics)
 				if why := c.drain(); why != "journal-1 has yet to hand over 60 files" {
 					t.Fatalf("the first drain waits for %q", why)
 				}
-				if c.topology.Nodes[0].OwesFiles != (semantics == 6) {
+				if !c.topology.Nodes[0].OwesFiles {
 					t.Errorf("the topology has %v", c.topology.Nodes[0])
 				}
 				c.remove(true, "60 files")
@@ -117,7 +117,7 @@ func TestASoleReplicaThatHasHandedOverIsRemovedWhileItIsDown(t *testing.T) {
 }
 
 func TestDuringAnUpgradeARemovalWaitsForTheFilesOfALaneThatHasGrown(t *testing.T) {
-	c := newSoleReplica(t, 5)
+	c := newSoleReplica(t, 6)
 	replicate := func(nodes ...string) {
 		for lane := range uint32(len(c.topology.Lanes)) {
 			c.command(&reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Replicas{Replicas: &reprisev1.SetReplicas{Lane: lane, Nodes: nodes}}})

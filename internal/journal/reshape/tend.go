@@ -175,9 +175,6 @@ func (p *plan) resumeReturned() (resumed bool) {
 }
 
 func (p *plan) undrain(id uint32) {
-	if node := p.journal(id); node != nil && slices.Contains(p.next.Drained, id) {
-		node.ResumedIn = p.next.Version + 1
-	}
 	p.next.Drained = without(p.next.Drained, id)
 }
 

@@ -229,29 +229,6 @@ func TestALaneIsSpreadAgainWhenAZonesNodeReturns(t *testing.T) {
 	}
 }
 
-func TestALaneGrowsWithANodeThatWasDrainedOnlyOnceNoEarlierReleaseCanRun(t *testing.T) {
-	// The node is a newcomer, or has come by a move.
-	for _, resumed := range []int{3, 4} {
-		for semantics, grows := range map[uint32]bool{5: false, 6: true} {
-			c := newTended(t, 4)
-			c.topology.Semantics, c.topology.Drained = semantics, []uint32{journal(resumed)}
-			(&plan{next: c.topology}).undrain(journal(resumed))
-			next, why, err := Step(c.topology, c.survey(), onNodes(1, 2, 3, 4))
-			if err != nil || (next != nil) != grows || strings.Contains(why, "`reprise cluster finalize`") == grows {
-				t.Errorf("under semantics %d it grows: %t, and waits for %q; %v", semantics, next != nil, why, err)
-			}
-		}
-	}
-}
-
-func TestRepairTakesAResumedSpareDuringAnUpgrade(t *testing.T) {
-	c := newTended(t, 4)
-	c.topology.Semantics, c.topology.Nodes[3].ResumedIn = 5, c.topology.Version
-	c.silence(1)
-	c.pass(6 * time.Minute)
-	c.wantOn(0, 2, 3, 4)
-}
-
 func TestRepairTakesNoSpareWhoseDiskIsStuck(t *testing.T) {
 	c := newTended(t, 5)
 	c.distort = func(s *reprisev1.GetClusterResponse) { findNode(s, "journal-4").DiskStuck = true }

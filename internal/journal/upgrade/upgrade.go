@@ -13,12 +13,40 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/overview"
 )
 
 // ErrDown may be true only of one survey, which a node that is starting has missed.
 var ErrDown = errors.New("down, and may come back with the earlier release")
+
+// ErrUnfinalized is why this release does not run beside nodes of the last one that still keep the rules of the one before.
+var ErrUnfinalized = errors.New("the cluster's upgrade to the last release is not known to be finalized, so this release cannot run beside its nodes; " +
+	"run that release on every node, and its `reprise cluster finalize`, or else stop every node and agent, and start them all with this one")
+
+// Obstacle says why a cluster's nodes cannot be restarted with this release one at a time, or returns nil.
+func Obstacle(status *reprisev1.GetClusterResponse) error {
+	oldest, nodes := rules.Oldest().Version(), status.GetNodes()
+	isJournal := func(node *reprisev1.NodeStatus) bool { return overview.Role(node) == model.Journal }
+	if at := slices.IndexFunc(nodes, func(node *reprisev1.NodeStatus) bool { return lags(node, oldest) && isJournal(node) }); at >= 0 {
+		return fmt.Errorf("%s runs the earlier release %s, which this one cannot work beside; to upgrade, stop every node and agent, and then start them all",
+			nodes[at].Node, nodes[at].Release)
+	}
+	if status.GetSemantics() < oldest && slices.ContainsFunc(nodes, func(node *reprisev1.NodeStatus) bool { return lags(node, model.Semantics) && isJournal(node) }) {
+		return ErrUnfinalized
+	}
+	return nil
+}
+
+// Stranded says which agents would lose the cluster once its journal nodes had this release, or returns nil.
+func Stranded(status *reprisev1.GetClusterResponse) error {
+	old := those(status, func(node *reprisev1.NodeStatus) bool { return lags(node, rules.Oldest().Version()) && isAgent(node) })
+	if len(old) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these agents run a release that this one cannot work beside; first restart each with this one, between its windows: %s", list(old))
+}
 
 // Finalize returns the topology that makes the switch. Once that is made, there is none, and pending says what is still awaited.
 // status must list the nodes, and unheard are the members that it lacks.

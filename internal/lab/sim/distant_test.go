@@ -93,7 +93,6 @@ func TestCrossingsBetweenDistantLanesComeAheadOfTheirOffers(t *testing.T) {
 		"far apart":                     {func(*world) {}, true},
 		"near":                          {func(w *world) { w.net.After(0, func() { w.net.Network.Latency = time.Millisecond }) }, false},
 		"before an upgrade's last step": {func(w *world) { w.rules = rules.Previous() }, false},
-		"before that of an older one":   {func(w *world) { w.rules = rules.Oldest() }, false},
 		"after a loss of all their messages": {func(w *world) {
 			w.drop(func(_, _ actor.Addr, msg any) bool {
 				now := w.net.Now()

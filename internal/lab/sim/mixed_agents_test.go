@@ -12,9 +12,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// mixedWorld is calm, and is never finalized. Its one data lane has three replicas, which it returns, the first leader first.
-// Those at the old places behave as the last release's do: they report no standing, and know nothing of forwarding.
-func mixedWorld(old ...int) (w *world, replicas []uint32, leaders *[]model.NodeID) {
+// unfinalizedWorld is calm, and is never finalized. Its one data lane has three replicas, which it returns, the first leader first.
+func unfinalizedWorld() (w *world, replicas []uint32, leaders *[]model.NodeID) {
 	for seed := uint64(0); w == nil; seed++ {
 		tried := newWorld(seed, nil)
 		if tried.start(); len(tried.topology.Lanes) == 2 && len(tried.journals) == 3 && !tried.reshapes() && !tried.grows() {
@@ -22,19 +21,9 @@ func mixedWorld(old ...int) (w *world, replicas []uint32, leaders *[]model.NodeI
 		}
 	}
 	w.calm, w.rules, leaders = true, rules.Oldest(), new([]model.NodeID)
-	isOld := func(a actor.Addr) bool { return slices.Contains(old, slices.Index(replicas, uint32(a.Node))) }
-	w.tamper = append(w.tamper, func(from, to actor.Addr, msg any) bool {
-		switch m := msg.(type) {
-		case *meshpb.ReplicaMessage:
-			if report := m.GetReport(); report != nil && isOld(from) {
-				report.Standing = nil
-			}
-		case *meshpb.Forwarded:
-			return !isOld(from) && !isOld(to)
-		case *meshpb.LaneReport:
-			if w.net.Now() >= 900*time.Millisecond {
-				*leaders = slices.Compact(append(*leaders, from.Node))
-			}
+	w.tamper = append(w.tamper, func(from, _ actor.Addr, msg any) bool {
+		if is[*meshpb.LaneReport](msg) && w.net.Now() >= 900*time.Millisecond {
+			*leaders = slices.Compact(append(*leaders, from.Node))
 		}
 		return true
 	})
@@ -43,21 +32,18 @@ func mixedWorld(old ...int) (w *world, replicas []uint32, leaders *[]model.NodeI
 
 func TestAnAgentIsServedBeforeTheUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		old, cut []int
-		moves    int
-	}{{nil, []int{0}, 0}, {[]int{1}, []int{0}, 0}, {[]int{2}, []int{0}, 0}, {[]int{1, 2}, []int{0}, 1}, {[]int{2}, []int{0, 1}, 1}} {
-		t.Run(fmt.Sprintf("old %v, cut off from %v", c.old, c.cut), func(t *testing.T) {
+	for _, cut := range [][]int{{0}, {0, 1}} {
+		t.Run(fmt.Sprint("cut off from ", cut), func(t *testing.T) {
 			t.Parallel()
-			w, replicas, leaders := mixedWorld(c.old...)
+			w, replicas, leaders := unfinalizedWorld()
 			w.net.After(time.Second, func() {
 				for _, agent := range w.agents {
-					for _, place := range c.cut {
+					for _, place := range cut {
 						bothWays(w.net, model.NodeID(replicas[place]), agent.ID())
 					}
 				}
 			})
-			if violations := w.run().Violations; len(violations) > 0 || len(*leaders) != 1+c.moves {
+			if violations := w.run().Violations; len(violations) > 0 || len(*leaders) != 1 {
 				t.Errorf("the leaders were %v of %v; violations: %v", *leaders, replicas, violations)
 			}
 		})
@@ -66,14 +52,14 @@ func TestAnAgentIsServedBeforeTheUpgradeIsFinalized(t *testing.T) {
 
 func TestAnAgentsLieMovesNoLeadBeforeTheUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ old, named []int }{{nil, []int{0}}, {nil, []int{0, 1}}, {[]int{1}, []int{0}}, {[]int{1}, []int{0, 1}}} {
-		t.Run(fmt.Sprintf("old %v, named %v", c.old, c.named), func(t *testing.T) {
+	for _, named := range [][]int{{0}, {0, 1}} {
+		t.Run(fmt.Sprint("named ", named), func(t *testing.T) {
 			t.Parallel()
-			w, replicas, leaders := mixedWorld(c.old...)
+			w, replicas, leaders := unfinalizedWorld()
 			w.start()
 			w.net.Run(2 * time.Second)
 			liar, lie := w.agents[1], &meshpb.WhoLeads{}
-			for _, place := range c.named {
+			for _, place := range named {
 				lie.Unreached = append(lie.Unreached, replicas[place])
 			}
 			w.drop(func(from, _ actor.Addr, msg any) bool {

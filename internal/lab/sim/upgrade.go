@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// From firstUpgradeSeed, one in upgradeEvery starts under the rules of each release that can run beside this one.
+	// From firstUpgradeSeed, two in upgradeEvery start under the last release's rules.
 	firstUpgradeSeed = 100_000
 	upgradeEvery     = 13
 )
@@ -21,11 +21,7 @@ const (
 func upgrades(seed uint64) bool { return foundingRules(seed) != rules.Latest() }
 
 func foundingRules(seed uint64) rules.Set {
-	switch {
-	case seed < firstUpgradeSeed:
-	case seed%upgradeEvery == 7:
-		return rules.Oldest()
-	case seed%upgradeEvery == 3:
+	if seed >= firstUpgradeSeed && (seed%upgradeEvery == 3 || seed%upgradeEvery == 7) {
 		return rules.Previous()
 	}
 	return rules.Latest()

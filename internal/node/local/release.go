@@ -8,24 +8,22 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 )
 
 var errEarlierRelease = errors.New("stop the whole cluster with `reprise down`, and then start it with this release")
 
-// CheckRelease refuses a cluster whose journal nodes still run a release from before the last.
+// CheckRelease refuses a cluster beside whose running journal nodes this release cannot work.
 func (c *Cluster) CheckRelease(ctx context.Context) error {
 	if !c.Running() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	if node := operator.JournalBefore(c.status(ctx), rules.Oldest().Version()); node != nil {
-		return fmt.Errorf("%s runs the earlier release %s; %w", node.Node, node.Release, errEarlierRelease)
+	if err := upgrade.Obstacle(c.status(ctx)); err != nil {
+		return fmt.Errorf("%w. Here, %w", err, errEarlierRelease)
 	}
 	return nil
 }

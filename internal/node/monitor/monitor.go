@@ -20,6 +20,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/roll"
+	"github.com/reprise-grid/reprise/internal/journal/upgrade"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
 	"github.com/reprise-grid/reprise/internal/platform/stall"
@@ -145,6 +146,9 @@ func (m *Monitor) Status(ctx context.Context) *reprisev1.NodeStatus {
 	}
 	describeCredentials(status, m.Mesh.Credentials().Summary(), time.Now())
 	status.Problems = append(status.Problems, outdatedProblems(status.Node, m.Mesh.Outdated())...)
+	if m.Members.Unfinalized() {
+		NotReady(status, upgrade.ErrUnfinalized.Error())
+	}
 	var marks []stall.Mark
 	if m.Probe != nil {
 		marks = m.Probe(ctx, status)

@@ -5,7 +5,7 @@ const MeshProtocol = "reprise-mesh/5"
 
 // PreviousSemantics has the protocols of the releases that can run beside this one, each with that release's semantics.
 // They have the same frames, and lack only messages that wait for an upgrade's switch.
-var PreviousSemantics = map[string]uint32{"reprise-mesh/4": 6, "reprise-mesh/3": 5}
+var PreviousSemantics = map[string]uint32{"reprise-mesh/4": 6}
 
 // SpokenProtocols are those under which nodes talk, the preferred one first.
 var SpokenProtocols = meshProtocols[: 1+len(PreviousSemantics) : 1+len(PreviousSemantics)]

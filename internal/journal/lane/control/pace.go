@@ -26,7 +26,7 @@ func (p *pace) hear(host model.NodeID, epoch model.Epoch) {
 // executed returns the epoch that two grids have executed, since a marker needs two. Their digests say the same, but later.
 func (c *Leader) executed() model.Epoch {
 	first, second := c.standby.gridAt, c.verifier.Shards[0].Agreed
-	if c.log.Quorum(model.ControlLane) == 1 || !c.writer.Rules().PacesByTwoGrids() {
+	if c.log.Quorum(model.ControlLane) == 1 {
 		return max(first, second)
 	}
 	for _, epoch := range c.pace.grids {

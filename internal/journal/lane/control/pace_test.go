@@ -22,12 +22,3 @@ func TestThePaceIsThatOfTheSecondFastestGrid(t *testing.T) {
 		}
 	}
 }
-
-func TestALeaderWhoseGridHasStoppedGoesByTheOthersDigestsBeforeTheSwitch(t *testing.T) {
-	c, _ := smallLeader()
-	c.log.Topology.Lanes[model.ControlLane].Replicas = make([]uint32, 3)
-	c.writer.Streams.Advance(model.Seal{Epoch: 60, Time: 1, Semantics: 5})
-	if c.verifier.Shards[0].Agreed = 40; c.writer.Rules().PacesByTwoGrids() || c.executed() != 40 {
-		t.Errorf("the leader goes by epoch %d", c.executed())
-	}
-}

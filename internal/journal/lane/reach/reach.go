@@ -101,9 +101,6 @@ func (l *Links) Advise(advice Advice) {
 			patience = judgedWithin
 		}
 	}
-	if l.leaveToPrevious(stranded) {
-		patience = agentPatience
-	}
 	for _, node := range logbook.NodeIDs(l.log.Replicas()) {
 		if node != self && slices.Contains(advice.RuledOut, node) || advice.Better != 0 && node != advice.Better {
 			stranded[node] += withoutMarkers
@@ -119,9 +116,7 @@ func (l *Links) Fails(worker, replica model.NodeID) bool { return l.reach.fails(
 func (l *Links) FeedersOf(worker model.NodeID) []model.NodeID { return l.fastest(l.reachedBy(worker)) }
 
 // WaysOf returns the followers that can stand in for this leader with an agent, likewise.
-func (l *Links) WaysOf(agent model.NodeID) []model.NodeID {
-	return l.fastest(slices.DeleteFunc(l.reachedBy(agent), func(node model.NodeID) bool { return !l.Forwards(node) }))
-}
+func (l *Links) WaysOf(agent model.NodeID) []model.NodeID { return l.fastest(l.reachedBy(agent)) }
 
 func (l *Links) reachedBy(node model.NodeID) []model.NodeID {
 	return slices.DeleteFunc(l.log.HealthyFollowers(), func(follower model.NodeID) bool { return l.reach.fails(node, follower) })

@@ -180,7 +180,7 @@ func (e *exposure) noteArrival(in *model.Input) {
 	}
 }
 
-// noteCrowded takes the jobs that met the limit of the grid's room in either run. Each job that has been reached
+// noteCrowded takes the jobs that met the limit of the grid's room, and not alike in both runs. Each job that has been reached
 // may hold more or less of the room for that, so these are reached too.
 func (e *exposure) noteCrowded(jobs []model.JobID) {
 	for _, id := range jobs {

@@ -143,8 +143,9 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 			return err
 		}
 	}
+	was, would := recordsByJob(runs[0]), recordsByJob(runs[1])
 	if j.exposure != nil {
-		j.exposure.noteCrowded(slices.Concat(actual.Crowded, imagined.Crowded))
+		j.exposure.noteCrowded(crowdedUnalike(actual.Crowded, imagined.Crowded, was, would))
 		j.exposure.noteMembers(epoch, slices.Concat(actual.Jobs, imagined.Jobs))
 		j.exposure.notePayers(slices.Concat(actual.Jobs, imagined.Jobs))
 		j.exposure.spread(slices.Concat(runs[0], runs[1]))
@@ -152,7 +153,6 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 	for _, id := range changedCells {
 		j.noteChange(id.Job(), epoch)
 	}
-	was, would := recordsByJob(runs[0]), recordsByJob(runs[1])
 	for _, run := range []map[model.JobID][]byte{was, would} {
 		for id := range run {
 			if !bytes.Equal(was[id], would[id]) {
@@ -161,6 +161,18 @@ func (j *judge) endEpoch(epoch model.Epoch, actual, imagined *grid.Outcome, chan
 		}
 	}
 	return nil
+}
+
+// crowdedUnalike returns the jobs that met the limit of the grid's room in either run, but for those that the grid has treated alike in both.
+func crowdedUnalike(actual, imagined []model.JobID, was, would map[model.JobID][]byte) []model.JobID {
+	surplus := map[model.JobID]int{}
+	for _, id := range actual {
+		surplus[id]++
+	}
+	for _, id := range imagined {
+		surplus[id]--
+	}
+	return slices.DeleteFunc(slices.Concat(actual, imagined), func(id model.JobID) bool { return surplus[id] == 0 && bytes.Equal(was[id], would[id]) })
 }
 
 // noteImagined follows endEpoch. It takes the blocks of the imagined cells, and the jobs that the imagined grid has changed.

@@ -28,7 +28,7 @@ func newWhatIfCommand() *cobra.Command {
 		Long: "Replay the grid twice without a fault, and list the jobs that would have run differently.\n\n" +
 			"Test 1 keeps every other input and crossing: only jobs in the scope may change.\n" +
 			"Test 2 derives all crossings afresh: only jobs with an exposure path may change.\n" +
-			"A job is \"crowded\" if its path is the grid's room, whose limit it met in either run.\n" +
+			"A job is \"crowded\" if its path is the grid's room, whose limit it met differently in the two runs.\n" +
 			"The exit code is 1 if any other job changed, or if a test had no job to compare.\n\n" +
 			"An operator's replay runs here. A researcher's runs on a journal node, for up to " + fmt.Sprint(debugger.MaxWhatIfEpochs) + " epochs\n" +
 			"after the fault, and lists only their own and shared jobs.",

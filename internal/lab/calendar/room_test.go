@@ -50,3 +50,24 @@ func TestARoomThatWouldHaveFilledExposesOnlyTheJobThatMetItsLimit(t *testing.T) 
 		s.wantSecondJobCrowded()
 	})
 }
+
+// The room shrinks to nothing, so all of the second job's later requests are refused, with the fault and without.
+func TestAJobThatIsRefusedAlikeInBothRunsIsNotExcused(t *testing.T) {
+	tell(t, present, func(s *story) {
+		s.Control(&journalpb.Control{Kind: &journalpb.Control_Room{Room: 1 << 20}})
+		s.start("ada", "book('p/0', 60)"+stay, aborts)
+		s.start("bob", "book('q/0', 60)\nsleep(2)\nfor _ in range(20): book('q/0', 60, wait=False)"+stay, nil)
+		s.Fail("p/0")
+		s.Control(&journalpb.Control{Kind: &journalpb.Control_Room{Room: 1}})
+		s.pass(3)
+		if len(s.Faults) != 1 {
+			t.Fatalf("the faults are %v", s.Faults)
+		}
+		for id := range s.Faults {
+			c, err := replay.WhatIf(t.Context(), s.Journal, id, replay.WhatIfOptions{Test: replay.DeriveCrossings})
+			if must(t, err); c.Compared != 1 || len(c.Changed) != 1 {
+				t.Errorf("%d jobs were compared, and these changed: %v", c.Compared, c.Changed)
+			}
+		}
+	})
+}

@@ -50,6 +50,8 @@ type gridLog struct {
 	windows, ended [][]window
 	// turns holds those that the providers saw, by device.
 	turns map[int][]load.Turn
+	// misplaced is the time of the ended windows in which their devices were open for others.
+	misplaced int64
 	// failedAt holds the time of each device's latest failure.
 	failedAt map[int]int64
 	// unlogged counts the injected failures that no fault has matched yet, by their devices.
@@ -92,6 +94,7 @@ func (c *checker) checkGrid(ctx context.Context) {
 	if err := c.read(ctx, req, g.visit); err != nil {
 		c.violation(Containment, "reading the grid's log: %v", err)
 	}
+	g.checkMisplaced(time.Duration(len(c.Plan.Devices)) * c.Plan.Duration())
 	for devices, n := range g.unlogged {
 		if n > 0 {
 			c.violation(Containment, "no fault was logged when %s went down", devices)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -63,11 +64,34 @@ func (g *gridLog) lapse(block *reprisev1.Block, f *reprisev1.Fault) {
 func (w window) lostIn(turns []load.Turn, now int64) bool {
 	var lost int64
 	for _, t := range turns {
-		if uint64(t.Cell.Job()) != w.job || t.Cell.Part() != int(w.part) || t.Reservation != w.id {
+		if !w.has(t) {
 			lost += max(0, min(w.end, t.End, now)-max(w.start, t.Start, now-lapseReach))
 		}
 	}
 	return lost >= min(leastLoss, w.end-w.start)
+}
+
+func (w window) has(t load.Turn) bool {
+	return uint64(t.Cell.Job()) == w.job && t.Cell.Part() == int(w.part) && t.Reservation == w.id
+}
+
+// openForOthers returns for how much of this window its device was open for another. The turns are in order.
+func (w window) openForOthers(turns []load.Turn) (total int64) {
+	for _, t := range turns[sort.Search(len(turns), func(i int) bool { return turns[i].End > w.start }):] {
+		if t.Start >= w.end {
+			break
+		} else if t.Cell != 0 && !w.has(t) {
+			total += max(0, min(w.end, t.End)-max(w.start, t.Start))
+		}
+	}
+	return total
+}
+
+// checkMisplaced limits that time as idle time is limited, since either explains a lapse.
+func (g *gridLog) checkMisplaced(deviceTime time.Duration) {
+	if !g.NodeFaults && float64(g.misplaced) > maxIdleShare*float64(deviceTime) {
+		g.violation(Devices, "for %v of %v, over %.0f%%, devices were open for another window than the granted one", time.Duration(g.misplaced), deviceTime, 100*maxIdleShare)
+	}
 }
 
 // retire takes the windows that are over from a device's list, and keeps those that a lapse may yet name.
@@ -75,6 +99,7 @@ func (g *gridLog) retire(device int, now int64) {
 	windows, ended := g.windows[device], g.ended[device]
 	for ; len(windows) > 0 && windows[0].end <= now; windows = windows[1:] {
 		ended = append(ended, windows[0])
+		g.misplaced += windows[0].openForOthers(g.turns[device])
 	}
 	for len(ended) > 0 && ended[0].end <= now-lapseReach {
 		ended = ended[1:]
@@ -87,5 +112,6 @@ func (g *gridLog) keepBegun(device int, w window, now int64) {
 	if _, granted := g.find(device, w); granted && now-w.start >= min(leastLoss, w.end-w.start) {
 		w.end = min(w.end, now)
 		g.ended[device] = append(g.ended[device], w)
+		g.misplaced += w.openForOthers(g.turns[device])
 	}
 }

@@ -46,3 +46,17 @@ func TestOnlyAWindowThatWasStillGrantedIsKeptAtItsRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeThatWentToAnotherWindowIsLimited(t *testing.T) {
+	const second = int64(time.Second)
+	own, other := model.CellOf(1, 0, 1), model.CellOf(2, 0, 1)
+	for late, violations := range map[int64]int{second / 100: 0, second / 10: 1} {
+		turns := []load.Turn{{Cell: other, Reservation: 7, End: second + late}, {Cell: own, Reservation: 7, Start: second + late, End: math.MaxInt64}}
+		g := &gridLog{checker: &checker{Evidence: new(Evidence)}, windows: make([][]window, 1), ended: make([][]window, 1), turns: map[int][]load.Turn{0: turns}}
+		g.grant(0, window{1, reservation{id: 7}, second, 2 * second}, 0)
+		g.retire(0, 2*second)
+		if g.checkMisplaced(time.Second); g.misplaced != late || g.verdict.Results[Devices-1].Violations != violations {
+			t.Errorf("of %d ns that went to another window, %d are counted; the verdict is %+v", late, g.misplaced, g.verdict.Results[Devices-1])
+		}
+	}
+}

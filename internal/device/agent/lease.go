@@ -89,7 +89,7 @@ func (l *lease) renewedAt(sealed model.Time) model.Time {
 }
 
 func (a *Agent) gridTakesTerms() bool {
-	return rules.InForce(a.outbox.producer.Topology()).HandsOverWindows()
+	return rules.Named(a.outbox.producer.Topology().GetSemantics()).HandsOverWindows()
 }
 
 // stateTerms is for an incarnation that did not know at its start that the grid takes them.

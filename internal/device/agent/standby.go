@@ -211,7 +211,7 @@ func (s *Standby) compare(holder *meshpb.Holder) {
 }
 
 func (s *Standby) hear(holder *meshpb.Holder) {
-	if holder.TooEarly && rules.InForce(s.topology).HandsOverWindows() {
+	if holder.TooEarly && rules.Named(s.topology.GetSemantics()).HandsOverWindows() {
 		return // That grid is behind.
 	}
 	if len(holder.Devices) > 0 {

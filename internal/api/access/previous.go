@@ -37,7 +37,7 @@ func (m *Members) predatesOldest() bool { return m.Topology().Semantics < rules.
 // rules lack, and as the leader, make the switch that ends all the others. Its topology may only be stale, so it can still hear of a later one.
 func (m *Members) allowUnfinalized(msg proto.Message) error {
 	switch msg.(type) {
-	case *reprisev1.NodeStatus, *meshpb.NodeStatuses, *meshpb.StatusNoted, *meshpb.GetTopology, *journalpb.Topology:
+	case *reprisev1.NodeStatus, *meshpb.GetNodeStatuses, *meshpb.NodeStatuses, *meshpb.StatusNoted, *meshpb.GetTopology, *journalpb.Topology:
 		return nil
 	}
 	m.metUnfinalized.Store(true)

@@ -13,9 +13,9 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A bucket that takes 0.3 s or more for each request [falls ever further behind](bugs/a-slow-bucket-fell-behind.md). | Use a nearer one. | |
 | A restore does not name the files of a job that were only on a lane which lost every replica. `replay --archive` misses a deleted tail if an earlier one of its segment is left, and a file of an earlier release whose claim is lost too. | Check recent jobs with `reprise source`. | |
 | An `unshare`, a hold or a revocation succeeds while the archive is down, so [a recovery or restore can undo it](bugs/a-recovery-undid-an-unshare-or-a-hold.md). Only the first two warn. | Repeat recent changes afterwards. | `TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived` |
-| On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | |
+| On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | `TestNoArchiveBeginsBeneathAMountThatIsMadeByHand` |
 | The old cluster's horizon deletes the history of one that was restored with `--no-copy`. | Let the restore copy. | |
-| A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | |
+| A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | `TestACopyOfTheRightFoundsNothingWhereNoTraceIsLeft` |
 | A resumed script [can add lines twice](lines-in-other-folders.md#limits) to a file outside its folders. It warns, but not if steps or another program add to the file, or the cache is gone. If the script begins such a file anew, it lacks the lines of skipped steps. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
 | A continuation of a script [adds again](bugs/a-continuation-doubled-rows-in-silence.md) the lines that the first job added to a file, and only warns. | Move the file away first. | `test_a_continuation_adds_no_row_twice` |
 | In a resume, compiled code [can change a large file](publishing.md) at once, with no version kept, if it lies beyond the folder's smallest 256 MiB. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
@@ -35,16 +35,16 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | `TestARepositoryThatLeavesTheFolderGoesWithItsCheckout` |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | |
 | Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). A wait that is refunded [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue. | Ask an operator for more quota. | `TestAWaitThatIsRefundedCountsAsNoUse` |
-| A continuation gets borrowed outcomes at once, so its processes can meet in another order. That of a corrected script stops borrowing where the old one caught an error from a session's block, and [measures the rest again](bugs/a-mended-exception-shifted-a-scripts-requests.md), though its rerun matches. | Submit it as a new job. | |
-| A search finds an heir of over 256 faults by any fault. A place in the queue counts requests that wait for quota. A restored job can read both held and expired. `reprise cluster` has no problem for some idle devices. | | |
-| In very rare cases, damage in [a checkpoint of the first three releases](limits.md#a-checkpoint-of-the-first-three-releases) goes unnoticed, [an id names two jobs](limits.md#one-id-in-two-restores), or a call [gets another job's reply](bugs/a-call-got-another-jobs-reply.md). | Replay the grid while the old history is kept. | |
+| A continuation gets borrowed outcomes at once, so its processes can meet in another order. That of a corrected script stops borrowing where the old one caught an error from a session's block, and [measures the rest again](bugs/a-mended-exception-shifted-a-scripts-requests.md), though its rerun matches. | Submit it as a new job. | `TestAContinuationsProcessesMeetInTheJobsOrder` |
+| A search finds an heir of over 256 faults by any fault. A place in the queue counts requests that wait for quota. A restored job can read both held and expired. `reprise cluster` has no problem for some idle devices. | | `TestAnHeirOfManyFaultsIsFoundByNoOther`, `TestAPlaceInTheQueueCountsNoRequestThatWaitsForQuota` |
+| In very rare cases, damage in [a checkpoint of the first three releases](limits.md#a-checkpoint-of-the-first-three-releases) goes unnoticed, [an id names two jobs](limits.md#one-id-in-two-restores), or a call [gets another job's reply](bugs/a-call-got-another-jobs-reply.md). | Replay the grid while the old history is kept. | `TestTwoJobsMessagesNeverShareAnAddress` |
 
 ## Security
 
 | Problem | What to do | Marked test |
 |---|---|---|
-| After someone leaves, their schedules [charge their project](limits.md#a-leaver-who-never-calls-again) for 30 days, and their other jobs to their ends. | Run `reprise token revoke --user NAME`. | |
-| An agent's drain or resume that the network holds up can undo a later one. So can a `Share`, a `RevokeToken` for a user or a `ChangeTopology` that names no version. | [Name the version](../docs/api.md#errors-and-retries), as the clients do. | |
+| After someone leaves, their schedules [charge their project](limits.md#a-leaver-who-never-calls-again) for 30 days, and their other jobs to their ends. | Run `reprise token revoke --user NAME`. | `TestALeaversScheduleStopsWithinAWeek` |
+| An agent's drain or resume that the network holds up can undo a later one. So can a `Share`, a `RevokeToken` for a user or a `ChangeTopology` that names no version. | [Name the version](../docs/api.md#errors-and-retries), as the clients do. | `TestALateCopyOfADrainUndoesNoResume` |
 | A removed node's disk can [yield the cluster's keys](credentials.md), and it can [join again](joining.md) by a token that it did not join with, or any from before `cluster finalize`. Clients never hear that a journal node's key is revoked. Only a person's last logout ends a refresh token. A bucket whose versioning is suspended keeps deleted history unannounced, unless the nodes may ask it. | Revoke the token, and replace the keys. Grant `s3:GetBucketVersioning`. | |
 | A job's readers get [every file that its steps wrote](kept-files.md#who-may-read-them) in its folders, and see the names and hashes of the others that it left on a runner. Logs from before semantics 7 have hashes of the other files in a script's folder. | Write secrets in `/tmp`. | `test_nor_are_the_names_of_those_files` |
 | A runner holds the lines that a notebook's steps or a helper have printed, and does not count them. A rerun of another's script can fill the disk that has the temporary folder. | Revoke that researcher's tokens. | |

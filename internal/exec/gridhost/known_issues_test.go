@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/actortest"
@@ -20,5 +22,18 @@ func TestAHolderThatAFollowerHearsIsNotCalledSilent(t *testing.T) {
 	w.standBy(seat, &meshpb.StandBy{Demands: incarnation})
 	if silence := time.Duration(actortest.Take[*meshpb.Holder](w.env)[0].SilentFor); silence >= time.Second {
 		t.Errorf("the leader says that it has been silent for %v", silence)
+	}
+}
+
+// The operator's drain has been called off, and the network then delivers a copy of it.
+func TestALateCopyOfADrainUndoesNoResume(t *testing.T) {
+	knownbug.Fails(t, "the agent is STATE_DRAINING")
+	w := newWatched()
+	for _, lasts := range []time.Duration{time.Minute, 0, time.Minute} {
+		w.drain(lasts)
+		w.pass(copies.TickEvery, nil)
+	}
+	if state := w.grid.Agent(model.SourceNode(incarnation)).State; state != reprisev1.Holding_STATE_HOLDING {
+		t.Errorf("the agent is %v", state)
 	}
 }

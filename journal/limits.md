@@ -2,7 +2,7 @@
 
 This page explains why each limit cannot be removed. The manual states each on the page that it concerns, as [the table below](#the-limits-and-their-tests) shows. Bugs and trade-offs are [among the open problems](workarounds.md).
 
-An independent reading (by a model) found that several proofs here prove less than their limits claimed. Those sections now begin with **An open bug**, and say what would end it.
+An independent reading (by a model) found that several proofs here prove less than their limits claimed. Those sections now begin with **An open bug**, and say what would end it. One that begins with **A trade-off** shows only what the opposite choice would cost.
 
 ## How to read the proofs
 
@@ -115,7 +115,7 @@ The bound is then about a second for every ten witnesses, and 5 s more if that w
 
 ## The end of an absence
 
-**The limit.** After a power cut, a lane waits even for a replica that it already knew to be silent.
+**A trade-off.** After a power cut, a lane waits even for a replica that it already knew to be silent.
 
 Let A be absent, and let the lane go on with A and B once some set S of other nodes has saved the end, while C is silent. In one run that happens, A falls silent, and B and all of S are put back to copies from before.
 In the other, A has been dead all along, and B and S merely restart. C and every other node see the same, if they were cut off meanwhile. If the second run serves, the first loses what A and B committed.
@@ -285,7 +285,7 @@ The lane saves an interruption and is then cut off in one run, and is cut off ju
 
 ## A service's reply to a call
 
-**The limit.** `Send` with `wait_ms` returns the asked job's first reply, and not an earlier one from a service.
+**A trade-off.** `Send` with `wait_ms` returns the asked job's first reply, and not an earlier one from a service.
 
 A job calls a service in another lane, and later replies. In one run the service has already replied to the client, and its lane is cut off before that is passed on. In the other it has not replied, and is cut off too.
 The gateway sees the same. To return the first reply it must wait in both, so a dead lane would hold up calls that a healthy job has answered. To return whichever comes first would let a retry get another reply, unless each call saved its choice, at one more commit.
@@ -300,7 +300,7 @@ By default it deletes nothing. Only an operator who moves the horizon chooses ot
 
 ## A refresh token in the journal
 
-**The limit.** The journal holds logins' refresh tokens, encrypted, and not only hashes.
+**A trade-off.** The journal holds logins' refresh tokens, encrypted, and not only hashes.
 
 An identity provider may give a new refresh token at each renewal, and end a login whose old one is used again. Two machines have copies of one client file, and the first renews. The second can go on only with the new token, and shares nothing with the first but the cluster.
 So the cluster keeps that token, or copied and read-only files break at the first renewal. **This proves a trade-off.** The key is only in the client's file, so the journal alone yields no token: `TestWhatALoginJournalsYieldsNoTokenWithoutItsClientsKey`.
@@ -350,7 +350,7 @@ The proof covers only a resume that takes the folder as it is. By default a resu
 
 ## A leaver who never calls again
 
-The schedules of someone who has left go on charging their project for [30 days](bugs/a-leavers-schedule-ran-for-ever.md), unless an operator revokes their access. Their other jobs run to their ends. The cluster could ask the provider with a credential of its own.
+**An open bug.** The schedules of someone who has left go on charging their project for [30 days](bugs/a-leavers-schedule-ran-for-ever.md), unless an operator revokes their access. Their other jobs run to their ends. The cluster could ask the provider with a credential of its own.
 
 In one run a member of a project goes on leave for a month, while their schedule runs. In the other, the identity provider removes them on the first day. The cluster holds no credential of theirs, and can ask the provider only when they use a login.
 So it has the same inputs in both. The first schedule must run and charge the project, and so the second does too. A limit on how long a login's projects last would break the first run, and only shorten the second.

@@ -6,13 +6,13 @@ A second reader (a model), who wrote none of these changes, compared each with t
 
 | Change | Verdict | Why |
 |---|---|---|
-| Containment excuses jobs that met the grid's room (`fe488d34`) | **Still looser** | [No bounded room](bugs/full-room-passes-a-fault-on.md) can pass the old test. But the excuse is wider than that proof: it also covers a job that is refused alike in both runs. |
+| Containment excuses jobs that met the grid's room (`fe488d34`) | **Restored** as far as it can be | [No bounded room](bugs/full-room-passes-a-fault-on.md) can pass the old test. The excuse once also covered a job that is refused alike in both runs, which `TestAJobThatIsRefusedAlikeInBothRunsIsNotExcused` now forbids. |
 | One journal node of a seed has bad memory (`c2107e62`) | The old was wrong | Two of three that agree on a wrong digest win any vote. Two bad nodes at different times went with it, and are no longer drawn. |
 | The aim of a tenth in a crowd is marked to fail (`7d3afd22`) | As strict | No test had demanded it, and `TestFairness` kept all six targets. The aim is still missed. |
 | The checker excuses its own pauses and a line end, and reads from an epoch earlier (`719e396f`) | The old was wrong | [The earlier reading](promise-check-6.md#second-reading) stands. The cause of the one short answer is still unproved. |
 | The `rules-*` scenarios give jobs 85 s to end, not 25 (`57253800`) | **Still looser** | The manual lets a silent agent's command wait a minute, so 25 s was wrong for those. But every job gets the minute. |
 | The checker starts a failed client again (`57253800`) | The old was wrong | Only one that could not reach the cluster, and had printed nothing. It does not check that every node was down. |
-| With one worker, it counts commands that were sent, not run (`09094ff7`) | **Still looser** | An early run still fails it, and a held command may rightly miss its window. But it passes if no held command ever runs. |
+| With one worker, it counts commands that were sent, not run (`09094ff7`) | **Restored** in the simulator | An early run still fails it, and a held command may rightly miss its window. The outside check passes if no held command ever runs, so `TestACommandThatOneWorkerHoldsRunsOnceASecondIsBack` demands that each does, in a window that is long enough. |
 | Nine runs past a time limit were repeated ([list](promise-check-7.md#what-failed)) | **Not settled** | The limits stayed, but the repeats had other seeds, and no failure was traced. |
 | An outside case waits 60 s for leaders before its restarts | As strict | The manual gives that order, and a stalled lane still fails. |
 | A resumed script's rows had only an upper bound (`f136da0d`, `69f46e45`) | Restored | Seven commands was wrong, since a sweep may go in pieces. The rows must now be exact, but for those that a failed command gave. |
@@ -70,7 +70,7 @@ The rule is [to wait after a majority has been down, and to serve while only a m
 
 | Change | Verdict | Why |
 |---|---|---|
-| The rolling upgrade excused refunds in every phase, and only logged waits | **Restored** | Until the first kill it allows no fault, and without kills no route may wait a second. After kills, a refund of any length is still excused. It passed, with 142 ms at most. |
+| The rolling upgrade excused refunds in every phase, and only logged waits | **Restored** | Until the first kill it allows no fault, and without kills no route may wait a second. After kills it excuses refunds, since a busy machine stretches a failover without bound. `TestOneNodesDeathDuringAnUpgradeCostsAWindowNoRefund` allows none, in simulated time, but with nodes of one release. It passed, with 142 ms at most. |
 | The lineages' two pinned seeds drew other plays under semantics 6 | **Restored** | They run under 5, and log the same lines as in the release. The simulator's and the horizon's pinned seeds were not compared. |
 | Twenty-five scripts no longer resumed in a copy of their first files | **Restored** | That went with their stops. All 47 now do, and pass. |
 | The manual no longer said that jobs and later windows outlast an upgrade's stop | **Restored** | The tests never ceased to demand it. |
@@ -127,7 +127,7 @@ A fourth reader (a model) read every changed or deleted test and checker.
 | A window may be opened by a second incarnation | Looser by a rule | Only once its holder has named it in a handover. |
 | Some seeds draw rival agents in place of twins | **Restored** | That could change the play of 21 seeds that once failed. Those that draw rivals or a flood now also run without, and pass. The grid's mixer still draws other plays than before. |
 | A queued command's test awaits its successor's holding, and not a fault | As strict | A handover raises none. The runs are counted as before. |
-| The benchmark's fourth check accepts a lapse if a device was held for another window, or a shorter window than 20 ms was lost whole | The old was wrong | Those are true losses, which it could not see. But only idle time counts against the fifth check, so nothing limits time that went to another window. In a checked run on starved cores, 174 of 5,501 windows counted as lost, so it does not accept everything. |
+| The benchmark's fourth check accepts a lapse if a device was held for another window, or a shorter window than 20 ms was lost whole | The old was wrong | Those are true losses, which it could not see. The fifth check limits time that went to another window as it does idle time, to 5%: `TestTimeThatWentToAnotherWindowIsLimited`. In a checked run on starved cores, 174 of 5,501 windows counted as lost, so it does not accept everything. |
 | It also counts the begun part of a released window | Partly **restored** | It did so for one that had been revoked before, whose time was rightly another's. |
 | The tests of the gateway's fixed paces and of each epoch's quotas are gone | Looser by a rule | The paces went too. Order, turns and a bystander's wait are demanded against a modelled grid. |
 | A stopped grid host held up no crossings for long | Partly **restored** | The successor covered only semantics 6. Another test now has the way round it before the switch, though neither runs a lane. |

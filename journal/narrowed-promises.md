@@ -11,7 +11,7 @@ A reader (a model) who wrote none of those changes compared each with the code a
 | One job's replay compares every record | It left out rejections after the job's end | `TestAJobsReplayComparesTheRejectionsAfterItsEnd`. It still passes over those that have expired or are damaged, and evidence ends with its job. |
 | A message after a job's end is in its log | Those records expired, even on hold | `TestKeptJobsOutliveTheHorizonTheirDisksAndTheirCluster` |
 | A booking is charged to its own period | It could stay in the present one, or be an hour early | `TestStatedTimeFollowsAChangedPeriod`, `TestStatedTimeFindsAPeriodThatIsNotWholeHours` |
-| A cluster upgrades under load, and can go back | It took a full stop | `TestAnUpgradeRollsForwardAndBackUnderLoad`, from the fifth release only |
+| A cluster upgrades under load, and can go back | It took a full stop | `TestAnUpgradeRollsForwardAndBackUnderLoad`, from the last release only |
 | While the archive is down, a read fails with that cause | The manual gave no error or time | `TestWithoutItsArchiveAClusterServesNewJobsAndRefusesOldOnes`, `TestASilentStoreIsSoonGivenUp`. The manual gives both again. The time had [doubled for a replay](fixed-cases.md#the-regressions). |
 | Every outcome has `later_settings` | Only streamed, swept or split commands had | `TestAnOutcomeHasTheSettingsThatCameWhileItsCommandRan` |
 | A read reflects all that was saved | A script's state could be [2.5 s old, and not say so](bugs/a-status-was-confirmed-by-an-earlier-look.md) | `TestAScriptsStateIsNotConfirmedByALookThatBeganEarlier`. A state that may be old says `unconfirmed`, which [cannot be avoided](limits.md#a-scripts-state-while-its-lane-is-down). |
@@ -60,6 +60,32 @@ Each of these could be restored, so none has a proof.
 | A stream has the replies of all your jobs | Only of those that it wrote to or named, and their services | To miss no reply after a gap, a node would read the log of every job that the user has. That cost was not measured, and [one rule](who-is-heard.md) replaced three. Naming a job gets its replies. |
 | A job that uses no device survives a loss | An array that has begun, a submitted script without a window, and most waiting jobs end. | Their next members or commands may have run, and the grid cannot know that those use no device. They could start set back, as [a job that waits for a booking](restore-keeps-the-calendar.md) does. That is a new replayed rule, and [the last such rule](restore-keeps-the-calendar.md#what-failed) leaked faults in three ways before it was right. |
 | Evidence has nothing of other jobs | It has those that the job waited for, if the exporter may read them. | `verify` needs them to check what was passed on, and `--partial` already does without. A flag of `export` could leave them out. It needs a new field, which an older node would ignore, and so send them after all. |
+
+## Between the fifth release and the sixth
+
+| Promise | It had become | Verdict |
+|---|---|---|
+| An array inherits its member's fault | Not if it had ended | **Restored** from semantics 7: [three open seeds](bugs/three-open-seeds.md) |
+| A lane grows under load | Not with a node that was once drained, until `finalize` | **Restored.** That wait went with [the fifth release's protocol](ending-a-protocol.md). So did an agent's power to move a lead. |
+| An error in one call ends no service | Only while the service is small or not busy | **Restored** in large part from semantics 7. [The rest](failed-calls.md) is an open bug. |
+| `reprise cluster` names each problem's cause | It could advise `cluster lost` for a live node | [**Restored**](bugs/advice-names-a-live-node.md) for a node that any other hears. One that is still booting is an open bug. |
+| A frozen agent's equipment stops | It may run on | **Proved**: [a frozen agent](limits.md#a-frozen-agent) |
+| A granted window is not lost | A short one is, if the cluster suddenly falls behind | **Proved**: [late news](limits.md#late-news-of-a-short-window) |
+| A resume gives an unbroken run's files | Not under `--in-place` | **Proved**: [a counter and a checkpoint](limits.md#a-counter-and-a-checkpoint) |
+| Old nodes stop after the switch | An idle one gets no work, but runs on | **Proved** by [the released executable](one-protocol.md#nodes-that-are-down), whose only other way to end may erase its keys |
+| A good majority serves unaided | It waits for `cluster lost` after a majority has been down | An accepted trade-off: the old rules [lost inputs](saved-before-serving.md). |
+| A dead agent's devices are down after 5 s | After 14 s, and a command may learn of it a minute later | An accepted trade-off, for [windows that outlast a stall](handover.md) |
+| The lead returns to the preferred node | It stays | An accepted trade-off, for [one move at each failure](who-leads.md) |
+| Any script gets helpers | Only one in a sandbox, or that asks | An accepted trade-off: [what compiled code reads](mapped-steps.md) is not seen. |
+| A good majority serves unaided | Not if no witness had room, a learner dies as it reports, or a zone is lost in a move | **Open**, with marked tests in `journal/replica` |
+| `prefer-zone` keeps the leads in a zone | Not on starved cores | **Open.** A slow leader is replaced wherever it is, so this and the promise of a quick handover cannot both hold for a zone that is slow. |
+| No command runs twice | Unless its agent's file in `/dev/shm` is put back | **Open**, and no longer called a limit |
+| A resume changes no file twice; an `unshare` outlives a recovery | Not outside the script's folders; not while the archive is down | **Open**, with marked tests, and no longer called limits |
+| A step that was saved is skipped; a resume works on any machine | It runs again if it changed other state, and some resumes stop | **Open.** The old skips [gave wrong files](script-folders.md). |
+| A session has one command under way, and tries each three times | It sends ahead, and short turns count as one try | **Open**: [a dead agent](lists-of-circuits.md) then costs more unknown outcomes. |
+| Below its limit, a burst waits; the archive takes 200 files a second of each researcher | A burst can be refused, and one who has put the archive behind gets 10 | **Open.** Both [keep one researcher from delaying the others](one-admission-rule.md). |
+| After a recovery, sharing holds | Only owners and operators see earlier jobs until the archive is read | **Proved** if no `unshare` may be undone: two histories that differ only in an archived notice leave the same folders. |
+| `verify` compares every record | Only those up to the job's end | **Open**: evidence [lacks later rejections](bugs/a-replay-left-out-late-rejections.md), which `replay` compares. |
 
 ## The five tests
 

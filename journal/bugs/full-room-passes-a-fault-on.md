@@ -28,7 +28,7 @@ That holds for each of any number of such jobs. So either all of them can have t
 These were weighed on paper. What would work is a change for users: a job that wants many windows states how many when it is submitted. Even then its admission depends on which jobs have ended.
 
 **The limit, as stated now.** Room is shared, like devices and quotas, so it is an exposure path. The grid reports each job that it refuses for want of room, beside its records.
-Once a fault has reached any job, test 2 excuses those jobs, of either run, from the epoch of their refusal, and `whatif` calls them `crowded`. A job that finds room in both runs must still not change.
+Once a fault has reached any job, test 2 excuses those jobs, of either run, from the epoch of their refusal, and `whatif` calls them `crowded`. A job that finds room in both runs, or is refused alike in both, must still not change.
 That holds for journals of semantics 3 too. From semantics 4 a fault also shows `freed_room`.
 
 The excuse does not depend on that mark. A job that only waits for a dead device holds its room for longer, and so can change who meets the limit though nothing was freed.

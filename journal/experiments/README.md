@@ -72,6 +72,8 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [ported-stalled-switch-case.patch](ported-stalled-switch-case.patch) applies to the outside case of a switch beside a stalled lane. It passed without trying unless the switch was to semantics 6.
 
+[ported-switch-cases.patch](ported-switch-cases.patch) replaces that one. It moves four outside cases of upgrades to the switch from semantics 6 to 7. [unfixed-switch.patch](unfixed-switch.patch) applies to the product, and takes their fixes out ([ending-a-protocol](../ending-a-protocol.md#how-it-was-checked)).
+
 [ported-checker.patch](ported-checker.patch) applies to the outside checker and to the case of a long record. It allows for the refund of a late release and for an outcome that died with its agent, and gives the case time ([checker-failures](../checker-failures.md)).
 
 [upgrade-checker.patch](upgrade-checker.patch) applies to the outside checker after [ported-checker.patch](ported-checker.patch). It adds scenarios in which two releases run side by side until `finalize`, and gives scripts a folder of their own ([promise-check-9](../promise-check-9.md)).

@@ -73,6 +73,8 @@ type Cell struct {
 	records   []byte
 	wroteMuch bool // in the last block, which decides only the next one's buffer
 	sentBytes int  // of this epoch's crossings and commands
+	// unprompted is this epoch's fuel in steps that no message began, less that in the others.
+	unprompted int64
 
 	input model.Input // its Body is the part not yet taken
 
@@ -101,6 +103,8 @@ type job struct {
 	allowance int64      // the value of spent up to which processes may run
 	refilled  model.Time // when allowance was last raised
 	pacing
+	// loudUntil is when a trickle would have paid for all that the cell has sent. It is not saved, and changes no output.
+	loudUntil model.Time
 
 	processes table[process]
 	spawned   uint64 // the number of the next process
@@ -166,6 +170,7 @@ func (c *Cell) Begin(epoch model.Epoch, now model.Time, inForce rules.Set) {
 	c.openBlock()
 	if c.live {
 		c.causedBy(&model.Input{Kind: model.KindMarker})
+		c.expireBrake()
 		c.refillPace()
 		c.refill()
 		c.fireTimers()
@@ -196,7 +201,7 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 		switch {
 		case c.ending != nil:
 			c.windDown()
-		case c.runnable() && !c.throttled() && c.loan.missing == 0 && !c.stands():
+		case c.runnable() && !c.throttled() && c.loan.missing == 0 && !c.stands() && c.brakedUntil() == 0:
 			c.advance(fuel - used)
 		case len(c.loan.due) > 0:
 			c.takeBorrowed()
@@ -220,7 +225,7 @@ func (c *Cell) Records() []byte { return c.records }
 // Close ends the epoch.
 func (c *Cell) Close() {
 	c.closeBlock()
-	c.sentBytes, c.written = 0, 0
+	c.sentBytes, c.written, c.unprompted = 0, 0, 0
 	c.input, c.wreck, c.wrecked = model.Input{}, nil, nil
 }
 
@@ -238,7 +243,7 @@ func (c *Cell) Wake() model.Time {
 	if c.loan.missing > 0 {
 		sooner(c.loan.deadline)
 	} else if c.runnable() && !c.stands() {
-		sooner(max(c.solventAt(), c.restsUntil()))
+		sooner(max(c.solventAt(), c.restsUntil(), c.brakedUntil()))
 	}
 	return wake
 }

@@ -84,6 +84,8 @@ func (c *Cell) decide(in *model.Input) {
 			}
 		case *journalpb.Decision_Slow:
 			c.slow(d.Slow)
+		case *journalpb.Decision_Brake:
+			c.setBrake(d.Brake)
 		case *journalpb.Decision_LinkDown:
 			c.linkDown(model.JobID(d.LinkDown))
 		}

@@ -105,7 +105,9 @@ func (c *Cell) newMessage(fields message) *message {
 }
 
 func (c *Cell) recycle(m *message) {
-	c.mailBytes -= m.size
+	if c.mailBytes -= m.size; m.size > 0 {
+		c.noteRead()
+	}
 	c.unaskedBytes -= m.unaskedSize()
 	if c.untaken.add(m, -1); m.kind == kindClient && m.size > 0 {
 		c.untaken.takenAt = c.now
@@ -301,6 +303,9 @@ func (c *Cell) fill(m *message, content []byte, format encoding) reprisev1.Reaso
 		return reprisev1.Reason_REASON_MAILBOX_FULL
 	}
 	m.value, m.fingerprint, m.size = value, xxhash.Sum64(content), messageBytes+size
+	if c.brake.until != 0 && !c.mailPresses() {
+		c.noteRead()
+	}
 	c.mailBytes += m.size
 	c.unaskedBytes += m.unaskedSize()
 	c.untaken.add(m, 1)

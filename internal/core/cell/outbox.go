@@ -52,6 +52,7 @@ func (c *Cell) mail(to model.CellID, e *envelope) {
 	p.body, p.causes = e.append(p.body), c.withCause(p.causes)
 	size := len(p.body) - before
 	c.sentBytes += size
+	c.chargeMessage(size)
 	surge := min(size, max(0, c.sentBytes-steadyEpochBytes))
 	c.spend(fuelMessage + fuelCrossingByte*int64(size) + fuelSurgeByte*int64(surge))
 	if len(p.body) >= maxCrossingBytes || len(c.parcels) > maxOpenCrossings {

@@ -32,6 +32,7 @@ type pacing struct {
 	paceLimit int64
 	// ceilings are oldest first. The lowest holds.
 	ceilings []ceiling
+	brake    braking
 }
 
 // ceiling is the pace that one worker can keep up with.
@@ -118,13 +119,19 @@ func (c *Cell) slow(s *journalpb.Slow) {
 	}
 }
 
-// walkPace covers the rate of fuel and the pace. A cell without a pace has the bytes of the first rules.
+// walkPace covers the rate of fuel, the pace and the brake. A cell that lacks those has the bytes of the earlier rules.
 func (c *Cell) walkPace(k *codec) {
 	rate := c.millicores
 	if c.paceLimit != 0 {
 		rate += MaxMillicores
 	}
-	bounded(k, &rate, 1, 2*MaxMillicores)
+	if c.brake.until != 0 {
+		rate += 2 * MaxMillicores
+	}
+	if bounded(k, &rate, 1, 4*MaxMillicores); rate > 2*MaxMillicores {
+		rate -= 2 * MaxMillicores
+		c.brake.walk(k)
+	}
 	if c.millicores = (rate-1)%MaxMillicores + 1; rate <= MaxMillicores {
 		return
 	}
@@ -166,11 +173,18 @@ type Strain struct {
 	Clients int
 	// Results counts the devices' results that wait while a ceiling hinders the cell.
 	Results int
+	// Unprompted says that processes wait for fuel, which has mostly gone on work that no message asked for. Prompted says that it has not.
+	Unprompted, Prompted bool
+	// Braked says that a brake keeps processes waiting. Until SendsUntil, the cell has one, or has sent more than one would let it.
+	Braked     bool
+	SendsUntil model.Time
 }
 
 // Strain describes the cell as it stands.
 func (c *Cell) Strain() Strain {
 	s := Strain{OutOfFuel: c.runnable() && c.spent() >= c.allowance, MailBytes: c.mailBytes}
+	s.Unprompted, s.Prompted = c.runnable() && c.unprompted > 0, !c.runnable() || c.unprompted < 0
+	s.Braked, s.SendsUntil = c.runnable() && c.brakedUntil() != 0, max(c.loudUntil, c.brake.until)
 	if len(c.ceilings) > 0 {
 		s.Ceiling, s.Hindered = int(c.paceMillicores()), c.runnable() && c.spent() >= c.paceLimit
 	}

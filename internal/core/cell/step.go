@@ -19,6 +19,8 @@ type step struct {
 	spawns  uint64
 	cause   *Cause
 	undo    *undo
+	// prompted says that a message began it. It is not saved, and changes no output.
+	prompted bool
 }
 
 func (c *Cell) runnable() bool { return c.step.process != nil || c.ready.head != nil }
@@ -37,6 +39,11 @@ func (c *Cell) advance(slice int64) {
 	c.cause, c.m.Postmortem = c.step.cause, c.env.Observer != nil
 	stream := p.thread.Stream()
 	result := c.m.Run(&p.thread, min(slice, c.fuelLimit()-c.spent(), MaxStepFuel-c.step.fuel))
+	if c.step.prompted {
+		c.unprompted -= result.Fuel
+	} else {
+		c.unprompted += result.Fuel
+	}
 	if c.step.fuel += result.Fuel; p.thread.Stream() != stream {
 		c.noteDraw(p)
 	}
@@ -70,7 +77,7 @@ func (c *Cell) endlessStep(p *process) *vm.Error {
 // wake starts a step. This is the moment at which a message counts as delivered.
 func (c *Cell) wake(p *process) {
 	c.spend(fuelWake)
-	c.cause = p.cause
+	c.cause, c.step.prompted = p.cause, p.handed != nil
 	if m := p.handed; m != nil {
 		if m.unread != nil {
 			c.read(m)

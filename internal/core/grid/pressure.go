@@ -126,11 +126,21 @@ func (g *Grid) overload(worker model.NodeID, o *journalpb.Overload) {
 			g.slow(worker, ceiling.Millicores, p)
 		}
 	}
+	g.brake(o.Braked, true)
+	g.brake(o.Released, false)
 	for _, owner := range g.pressure.slowed.renew(o.Owners, g.now(), o.NewcomerMillicores) {
 		g.slowRecentJobs(owner)
 	}
 	g.withholdWindows(o.Backlogged)
 	g.pressure.full.renew(o.Full, g.now(), 0)
+}
+
+func (g *Grid) brake(cells []uint64, on bool) {
+	for _, id := range cells {
+		if p := g.parts[model.CellID(id)]; p != nil && !p.job.stopped && g.Rules().BrakesSenders() {
+			g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Brake{Brake: on}}, p)
+		}
+	}
 }
 
 func (g *Grid) slowRecentJobs(owner string) {

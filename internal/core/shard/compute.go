@@ -59,9 +59,12 @@ type computing struct {
 	timedFuel      int64
 	timed          time.Duration
 	listedComputer bool // in Governed.computers
+	listedSender   bool // in Governed.senders
 
 	strain        cell.Strain
 	strainedSince model.Time
+	// unpromptedSince is 0, or since when the cell has computed of its own accord with all the fuel that it got.
+	unpromptedSince model.Time
 }
 
 // lag returns how far a cell is behind the latest marker.

@@ -67,6 +67,7 @@ type Governed struct {
 	held, throttled []*slot
 	computers       []*slot // for Loads
 	backlogged      []*slot // for Backlogs
+	senders         []*slot // for Senders
 }
 
 // Govern makes the Set suspend long operations and keep to the Governor's

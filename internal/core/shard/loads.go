@@ -20,11 +20,15 @@ type Standing struct {
 	cell.Strain
 	Strained time.Duration
 	Spilled  bool
+	// Choked says that it waits for Throttle, and Cramped that it waits for memory.
+	Choked, Cramped bool
 	// Since the last call of Loads, it has been on other threads for AwayTime, and done AwayFuel there.
 	AwayTime time.Duration
 	AwayFuel int64
 	// Inputs counts those that have come for it meanwhile, apart from decisions. One that is starved of cores takes none.
 	Inputs int
+	// Spinning is how long it has spent all the fuel that it got, and mostly on work that no message asked for.
+	Spinning time.Duration
 }
 
 // Standing describes any cell. One that the Set does not hold has nothing to do.
@@ -43,8 +47,11 @@ func (g *Governed) Standing(id model.CellID) Standing {
 	if sl.strainedSince != 0 {
 		load.Strained = time.Duration(load.At - sl.strainedSince)
 	}
+	if sl.unpromptedSince != 0 {
+		load.Spinning = time.Duration(load.At - sl.unpromptedSince)
+	}
 	load.Strain, load.Spilled, load.AwayTime, load.AwayFuel = sl.strain, sl.image != nil, sl.timed, sl.timedFuel
-	load.Inputs = sl.arrived
+	load.Inputs, load.Choked, load.Cramped = sl.arrived, sl.throttled, sl.asking
 	return load
 }
 
@@ -70,9 +77,14 @@ func (g *Governed) noteTrip(sl *slot) {
 
 // noteStrain comes as a cell leaves an epoch.
 func (sl *slot) noteStrain() {
-	if sl.strain = sl.cell.Strain(); !sl.strain.OutOfFuel && !sl.strain.Hindered {
+	if sl.strain = sl.cell.Strain(); !sl.strain.OutOfFuel && !sl.strain.Hindered && !sl.strain.Braked {
 		sl.strainedSince = 0
 	} else if sl.strainedSince == 0 {
 		sl.strainedSince = sl.at.time
+	}
+	if sl.strain.Prompted {
+		sl.unpromptedSince = 0
+	} else if sl.strain.Unprompted && sl.unpromptedSince == 0 {
+		sl.unpromptedSince = sl.at.time
 	}
 }

@@ -216,7 +216,9 @@ func (s *Set) leave(sl *slot) {
 		s.sink.Block(s.digest(sl, block), block)
 		s.fuel += int64(len(block))
 	}
-	sl.noteStrain()
+	if sl.noteStrain(); s.governed != nil {
+		s.governed.noteSender(sl)
+	}
 	sl.cell.Close()
 	s.moveOn(sl, sl.at.epoch)
 }

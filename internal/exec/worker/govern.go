@@ -134,6 +134,7 @@ func (c *shardCopy) review() {
 	}
 	c.sendCensus()
 	c.sendBacklogs()
+	c.sendSenders()
 	settled := c.subscriber.News.Settled
 	c.outbox.forget(settled)
 	// Only later epochs wait, or the next one could never settle.

@@ -14,6 +14,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/exec/worker/backlog"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
+	"github.com/reprise-grid/reprise/internal/exec/worker/floods"
 	"github.com/reprise-grid/reprise/internal/exec/worker/shares"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -96,6 +97,11 @@ type servedLane struct {
 	tapped tapOrders
 	// rations go with each hello, if there are any or have just been.
 	rations *meshpb.Backlogs
+	// present is the lane's logical time as of answeredAt, or 0.
+	present model.Time
+	floods  floods.Watch
+	// brakesAt is when the control lane may next be asked for brakes.
+	brakesAt time.Duration
 }
 
 // placedCopy is the manager's view of a copy.
@@ -156,6 +162,8 @@ func (m *Manager) Receive(from actor.Addr, msg any) {
 		m.overload.note(m.env.Uptime(), msg)
 	case backlogs:
 		m.backlogs.Note(m.env.Uptime(), msg.cells, msg.full)
+	case senders:
+		m.noteSenders(msg)
 	case *meshpb.GridAnswer:
 		if from.Node.Role() == model.Journal {
 			m.overload.learn(msg)
@@ -272,6 +280,8 @@ func (m *Manager) tick() {
 func (m *Manager) hello(lane *servedLane) {
 	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane)), Unanswered: int64(m.env.Uptime() - lane.answeredAt)}
 	hello.Millicores, hello.Zone = uint32(m.millicores/len(m.lanes)), m.zone
+	hello.Floods = lane.floods.Named(m.env.Uptime())
+	m.brakeWithoutLeader(lane, hello.Floods)
 	for shard, c := range lane.copies {
 		if c != nil {
 			hello.Running = append(hello.Running, &meshpb.Running{
@@ -313,7 +323,7 @@ func (m *Manager) assign(lane *servedLane, leader model.NodeID, msg *meshpb.Assi
 		return
 	}
 	lane.term, lane.answered, lane.leaderAhead = msg.Term, true, time.Duration(msg.Stamp)-m.env.Uptime()
-	lane.answeredAt = m.env.Uptime()
+	lane.answeredAt, lane.present = m.env.Uptime(), model.Time(msg.Present)
 	var wanted [model.ShardsPerLane]*meshpb.Assignment
 	tapped := tapOrders{leader: leader, feeder: model.NodeID(msg.Feeder), replica: model.NodeID(msg.Replica), accountGap: time.Duration(msg.AccountGap), whole: msg.Whole}
 	for _, a := range msg.Shards {

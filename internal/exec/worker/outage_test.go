@@ -1,57 +1,68 @@
 package worker
 
 import (
-	"cmp"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/shard"
-	"github.com/reprise-grid/reprise/internal/exec/worker/shares"
+	"github.com/reprise-grid/reprise/internal/exec/worker/floods"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
-// ceilingBehind returns the lowest ceiling that a worker asks for, when its cores are full of cells that get messages and fall ever further behind.
-func ceilingBehind() uint32 {
-	const cores, cells, outage = 3, 32, time.Minute
-	planner, lowest := shares.New(cores), cell.FullPace
-	for now := shares.Every; now < time.Minute; now += shares.Every {
-		for job := range cells {
-			planner.Note(now, shard.Standing{
-				Cell: cellOf(job + 1), At: model.Time(now / 2), Lag: outage + now/2,
-				AwayTime: shares.Every * cores / cells, AwayFuel: 25_000, Inputs: 2,
-			})
-		}
-		for _, c := range planner.Plan(now) {
-			lowest = min(lowest, cmp.Or(c.Millicores, lowest))
-		}
-	}
-	return uint32(lowest)
-}
-
-// Cells that send more than their lane can carry owe more with each epoch, and only a ceiling could end that.
+// Cells that send more than their lane can carry owe more with each epoch, and only a brake can end that.
 func TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp(t *testing.T) {
-	knownbug.Fails(t, "it still sends")
-	const epochs = 200
-	sent := func(millicores uint32) int {
-		b := newBench(t, 0)
-		b.startMain(cellOf(1), "while True: send(pid(1, 0), 'x' * 4000); sleep(0)", &reprisev1.JobSpec{Parts: 2})
-		b.decide(cellOf(1), &journalpb.Decision{Kind: &journalpb.Decision_Slow{Slow: &journalpb.Slow{Worker: 1, Millicores: millicores}}})
+	const epochs, outage = 200, time.Minute
+	b := newBench(t, 1<<30)
+	b.startMain(cellOf(1), "while True: send(pid(1, 0), 'x' * 4000); sleep(0)", &reprisev1.JobSpec{Parts: 2})
+	b.startMain(cellOf(2), "while True: send(pid(1, 0), 'x'); sleep(0.1)", &reprisev1.JobSpec{Parts: 2})
+	var watch floods.Watch
+	// run returns how many messages are sent under a brake that follows the worker's word.
+	run := func(lag time.Duration) int {
+		before := b.crossings
 		for range epochs {
 			b.mark(false)
+			now := time.Duration(b.epoch) * 1e7
+			watch.Note(now, model.Time(now+lag), b.managed.Senders())
+			named := watch.Named(now)
+			if slices.Contains(named, uint64(cellOf(2))) {
+				t.Fatal("a cell that sends next to nothing is named")
+			}
+			b.decide(cellOf(1), &journalpb.Decision{Kind: &journalpb.Decision_Brake{Brake: len(named) > 0}})
+			b.drain()
 		}
-		b.drain()
-		return b.crossings
+		return b.crossings - before
 	}
-	ceiling := ceilingBehind()
-	if free, slowed := sent(0), sent(ceiling); free < epochs {
+	free := run(0)
+	if run(outage); free < epochs {
 		t.Fatalf("the flood has only %d messages", free)
-	} else if slowed >= free {
-		t.Errorf("under a ceiling of %d millicores, it still sends all its %d messages", ceiling, free)
+	}
+	for range 20 {
+		if slowed := run(outage); slowed > free/7 {
+			t.Fatalf("while it is behind, %d messages of %d are still sent", slowed, free)
+		}
+	}
+	if again := run(0); again < epochs {
+		t.Errorf("once it has caught up, only %d messages of %d are sent", again, free)
+	}
+}
+
+func TestOnlyACellThatComputesOfItsOwnAccordSpins(t *testing.T) {
+	const work = "text = 'x' * 700000\n    while True:\n        for i in range(20): text.find('y')\n        "
+	for wait, spins := range map[string]bool{"recv(timeout = 0)": true, "recv()": false} {
+		b := newBench(t, 1<<30, work+wait)
+		for epoch := range 60 {
+			b.mark(false)
+			for i := 0; i < 10 && !spins || i == 0 && epoch%10 == 0; i++ {
+				b.ping(cellOf(1))
+			}
+			b.drain()
+		}
+		if s := b.managed.Standing(cellOf(1)); (s.Spinning >= 100*time.Millisecond) != spins {
+			t.Errorf("with %s, it has spun for %v", wait, s.Spinning)
+		}
 	}
 }
 

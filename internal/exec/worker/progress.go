@@ -21,6 +21,7 @@ func (c *shardCopy) tellProgress(to actor.Addr, asked *meshpb.GetProgress) {
 	progress.Strain = &meshpb.Strain{
 		StrainedMs: uint64(load.Strained.Milliseconds()), Hindered: load.Hindered, Ceiling: uint32(load.Ceiling),
 		MailBytes: uint64(load.MailBytes), LagMs: uint64(load.Lag.Milliseconds()), Spilled: load.Spilled,
+		Choked: load.Choked, Cramped: load.Cramped, Braked: load.Braked,
 	}
 	c.env.Send(to, progress)
 }

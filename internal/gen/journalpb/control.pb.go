@@ -744,7 +744,10 @@ type Overload struct {
 	// These owners' jobs are given more than the workers get through, so they get no new windows for now. Since semantics 4.
 	Backlogged []string `protobuf:"bytes,4,rep,name=backlogged,proto3" json:"backlogged,omitempty"`
 	// These owners' submissions would have to wait for room, so their plans start nothing for now. Since semantics 4.
-	Full          []string `protobuf:"bytes,140,rep,name=full,proto3" json:"full,omitempty"`
+	Full []string `protobuf:"bytes,140,rep,name=full,proto3" json:"full,omitempty"`
+	// These cells are far behind, and should send others next to nothing. Those that are released may again. Since semantics 7.
+	Braked        []uint64 `protobuf:"varint,420,rep,packed,name=braked,proto3" json:"braked,omitempty"`
+	Released      []uint64 `protobuf:"varint,421,rep,packed,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +813,20 @@ func (x *Overload) GetBacklogged() []string {
 func (x *Overload) GetFull() []string {
 	if x != nil {
 		return x.Full
+	}
+	return nil
+}
+
+func (x *Overload) GetBraked() []uint64 {
+	if x != nil {
+		return x.Braked
+	}
+	return nil
+}
+
+func (x *Overload) GetReleased() []uint64 {
+	if x != nil {
+		return x.Released
 	}
 	return nil
 }
@@ -3097,7 +3114,7 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"seen_epoch\x183 \x01(\x04R\tseenEpoch\x12\x1a\n" +
 	"\breplaces\x18F \x01(\tR\breplaces\x12*\n" +
 	"\x06author\x18G \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
-	"\x04kind\"\x89\x02\n" +
+	"\x04kind\"\xbf\x02\n" +
 	"\bOverload\x12@\n" +
 	"\bceilings\x18\x01 \x03(\v2$.reprise.journal.v1.Overload.CeilingR\bceilings\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\tR\x06owners\x12/\n" +
@@ -3105,7 +3122,9 @@ const file_reprise_journal_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\x04 \x03(\tR\n" +
 	"backlogged\x12\x13\n" +
-	"\x04full\x18\x8c\x01 \x03(\tR\x04full\x1a=\n" +
+	"\x04full\x18\x8c\x01 \x03(\tR\x04full\x12\x17\n" +
+	"\x06braked\x18\xa4\x03 \x03(\x04R\x06braked\x12\x1b\n" +
+	"\breleased\x18\xa5\x03 \x03(\x04R\breleased\x1a=\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +

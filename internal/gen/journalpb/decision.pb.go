@@ -1723,6 +1723,7 @@ type Decision struct {
 	//	*Decision_Go
 	//	*Decision_Setback
 	//	*Decision_Lost
+	//	*Decision_Brake
 	Kind isDecision_Kind `protobuf_oneof:"kind"`
 	// Who asked for a stop or a finish, if a client did. Since semantics 4.
 	Author        *reprisev1.Author `protobuf:"bytes,70,opt,name=author,proto3" json:"author,omitempty"`
@@ -1992,6 +1993,15 @@ func (x *Decision) GetLost() int64 {
 	return 0
 }
 
+func (x *Decision) GetBrake() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Brake); ok {
+			return x.Brake
+		}
+	}
+	return false
+}
+
 func (x *Decision) GetAuthor() *reprisev1.Author {
 	if x != nil {
 		return x.Author
@@ -2120,6 +2130,11 @@ type Decision_Lost struct {
 	Lost int64 `protobuf:"varint,301,opt,name=lost,proto3,oneof"`
 }
 
+type Decision_Brake struct {
+	// The cell gets a brake, or has it renewed, or if this is false, released. Since semantics 7.
+	Brake bool `protobuf:"varint,420,opt,name=brake,proto3,oneof"`
+}
+
 func (*Decision_Start) isDecision_Kind() {}
 
 func (*Decision_Granted) isDecision_Kind() {}
@@ -2169,6 +2184,8 @@ func (*Decision_Go) isDecision_Kind() {}
 func (*Decision_Setback) isDecision_Kind() {}
 
 func (*Decision_Lost) isDecision_Kind() {}
+
+func (*Decision_Brake) isDecision_Kind() {}
 
 // The windows on a provider's devices have passed to another agent.
 type Succession struct {
@@ -3431,7 +3448,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
 	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\x97\b\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xb0\b\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -3460,7 +3477,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\astarted\x18/ \x01(\v2\x1b.reprise.journal.v1.StartedH\x00R\astarted\x12\x10\n" +
 	"\x02go\x180 \x01(\bH\x00R\x02go\x120\n" +
 	"\asetback\x18\xac\x02 \x01(\x0e2\x13.reprise.v1.SetbackH\x00R\asetback\x12\x15\n" +
-	"\x04lost\x18\xad\x02 \x01(\x03H\x00R\x04lost\x12*\n" +
+	"\x04lost\x18\xad\x02 \x01(\x03H\x00R\x04lost\x12\x17\n" +
+	"\x05brake\x18\xa4\x03 \x01(\bH\x00R\x05brake\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
 	"\n" +
@@ -3750,6 +3768,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Go)(nil),
 		(*Decision_Setback)(nil),
 		(*Decision_Lost)(nil),
+		(*Decision_Brake)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

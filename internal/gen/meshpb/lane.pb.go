@@ -1092,7 +1092,9 @@ type Hello struct {
 	// The cores that the worker has for this lane.
 	Millicores uint32 `protobuf:"varint,11,opt,name=millicores,proto3" json:"millicores,omitempty"`
 	// The zone that it was started in. If that is empty, the topology says.
-	Zone          string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
+	// These cells send to others, and do not catch up with the lane. They are in order.
+	Floods        []uint64 `protobuf:"varint,420,rep,packed,name=floods,proto3" json:"floods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1185,13 @@ func (x *Hello) GetZone() string {
 	return ""
 }
 
+func (x *Hello) GetFloods() []uint64 {
+	if x != nil {
+		return x.Floods
+	}
+	return nil
+}
+
 type Running struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1268,7 +1277,9 @@ type Assignments struct {
 	// The least time between two of its accounts, in nanoseconds.
 	AccountGap int64 `protobuf:"varint,10,opt,name=account_gap,json=accountGap,proto3" json:"account_gap,omitempty"`
 	// Its feeder has room to send it whole entries, however few shards it runs.
-	Whole         bool `protobuf:"varint,340,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,340,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The logical time of the lane's latest marker, if the rules in force have brakes.
+	Present       int64 `protobuf:"varint,420,opt,name=present,proto3" json:"present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1350,6 +1361,13 @@ func (x *Assignments) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *Assignments) GetPresent() int64 {
+	if x != nil {
+		return x.Present
+	}
+	return 0
 }
 
 type Assignment struct {
@@ -1944,7 +1962,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"I\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\xf0\x01\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\x89\x02\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
@@ -1959,12 +1977,13 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18\v \x01(\rR\n" +
 	"millicores\x12\x12\n" +
-	"\x04zone\x182 \x01(\tR\x04zone\"e\n" +
+	"\x04zone\x182 \x01(\tR\x04zone\x12\x17\n" +
+	"\x06floods\x18\xa4\x03 \x03(\x04R\x06floods\"e\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05cells\x18) \x01(\rR\x05cells\"\xd6\x01\n" +
+	"\x05cells\x18) \x01(\rR\x05cells\"\xf1\x01\n" +
 	"\vAssignments\x123\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1b.reprise.mesh.v1.AssignmentR\x06shards\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1974,7 +1993,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\vaccount_gap\x18\n" +
 	" \x01(\x03R\n" +
 	"accountGap\x12\x15\n" +
-	"\x05whole\x18\xd4\x02 \x01(\bR\x05whole\"\x82\x01\n" +
+	"\x05whole\x18\xd4\x02 \x01(\bR\x05whole\x12\x19\n" +
+	"\apresent\x18\xa4\x03 \x01(\x03R\apresent\"\x82\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

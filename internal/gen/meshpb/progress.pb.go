@@ -181,8 +181,12 @@ type Strain struct {
 	// The messages from outside that no process has taken.
 	MailBytes uint64 `protobuf:"varint,4,opt,name=mail_bytes,json=mailBytes,proto3" json:"mail_bytes,omitempty"`
 	// How far the copy has yet to take the cell.
-	LagMs         uint64 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	Spilled       bool   `protobuf:"varint,6,opt,name=spilled,proto3" json:"spilled,omitempty"`
+	LagMs   uint64 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	Spilled bool   `protobuf:"varint,6,opt,name=spilled,proto3" json:"spilled,omitempty"`
+	// It waits because what it has sent is not saved yet, or for memory, or is far behind and has a brake.
+	Choked        bool `protobuf:"varint,420,opt,name=choked,proto3" json:"choked,omitempty"`
+	Cramped       bool `protobuf:"varint,421,opt,name=cramped,proto3" json:"cramped,omitempty"`
+	Braked        bool `protobuf:"varint,422,opt,name=braked,proto3" json:"braked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +263,27 @@ func (x *Strain) GetSpilled() bool {
 	return false
 }
 
+func (x *Strain) GetChoked() bool {
+	if x != nil {
+		return x.Choked
+	}
+	return false
+}
+
+func (x *Strain) GetCramped() bool {
+	if x != nil {
+		return x.Cramped
+	}
+	return false
+}
+
+func (x *Strain) GetBraked() bool {
+	if x != nil {
+		return x.Braked
+	}
+	return false
+}
+
 var File_reprise_mesh_v1_progress_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_progress_proto_rawDesc = "" +
@@ -274,7 +299,7 @@ const file_reprise_mesh_v1_progress_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x18\n" +
 	"\adigests\x18\x05 \x01(\fR\adigests\x12/\n" +
-	"\x06strain\x18\x06 \x01(\v2\x17.reprise.mesh.v1.StrainR\x06strain\"\xaf\x01\n" +
+	"\x06strain\x18\x06 \x01(\v2\x17.reprise.mesh.v1.StrainR\x06strain\"\xfc\x01\n" +
 	"\x06Strain\x12\x1f\n" +
 	"\vstrained_ms\x18\x01 \x01(\x04R\n" +
 	"strainedMs\x12\x1a\n" +
@@ -283,7 +308,10 @@ const file_reprise_mesh_v1_progress_proto_rawDesc = "" +
 	"\n" +
 	"mail_bytes\x18\x04 \x01(\x04R\tmailBytes\x12\x15\n" +
 	"\x06lag_ms\x18\x05 \x01(\x04R\x05lagMs\x12\x18\n" +
-	"\aspilled\x18\x06 \x01(\bR\aspilledB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
+	"\aspilled\x18\x06 \x01(\bR\aspilled\x12\x17\n" +
+	"\x06choked\x18\xa4\x03 \x01(\bR\x06choked\x12\x19\n" +
+	"\acramped\x18\xa5\x03 \x01(\bR\acramped\x12\x17\n" +
+	"\x06braked\x18\xa6\x03 \x01(\bR\x06brakedB5Z3github.com/reprise-grid/reprise/internal/gen/meshpbb\x06proto3"
 
 var (
 	file_reprise_mesh_v1_progress_proto_rawDescOnce sync.Once

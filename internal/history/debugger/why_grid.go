@@ -114,6 +114,11 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 			return w.end(rootInput, in.Epoch, "overload", "the part began slowly, as its owner's other jobs were short of cores")
 		}
 		return w.end(rootInput, in.Epoch, "overload", "%v reported a change in the pace that the workers' cores allow this part", model.NodeID(d.Slow.Worker))
+	case *journalpb.Decision_Brake:
+		if !d.Brake {
+			return w.end(rootInput, in.Epoch, "overload", "the part had caught up, and could send freely again")
+		}
+		return w.end(rootInput, in.Epoch, "overload", "the part was far behind, so its messages to other parts and jobs were slowed")
 	case *journalpb.Decision_Postponed:
 		return w.end(rootInput, in.Epoch, "overload", "reservation %d had to wait, as the owner's jobs were given more than the workers got through", d.Postponed)
 	case *journalpb.Decision_Refused:

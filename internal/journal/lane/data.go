@@ -159,6 +159,9 @@ func (d *dataDuties) Tick() {
 	}
 	d.askEnded()
 	d.sendCeilings()
+	if brakes := d.crew.Brakes(); brakes != nil {
+		d.outlet.crossings.Send(model.ControlLane, brakes)
+	}
 	if causes := d.crew.Ration(&d.desk.Backlogs); causes != nil {
 		d.outlet.crossings.Send(model.ControlLane, causes)
 	}

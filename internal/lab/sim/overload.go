@@ -14,7 +14,7 @@ import (
 
 func (w *world) overloads() bool { return w.seed%7 == 6 }
 
-// overloadWorkers has the workers of one seed in seven ask for random ceilings and rations. Computing takes
+// overloadWorkers has the workers of one seed in seven ask for random ceilings, rations and brakes. Computing takes
 // no simulated time, so they would never do so by themselves.
 func (w *world) overloadWorkers() {
 	if !w.overloads() {
@@ -33,8 +33,23 @@ func (w *world) overloadWorkers() {
 				}
 			}
 		}
+		if hello, ok := msg.(*meshpb.Hello); ok {
+			hello.Floods = slices.Compact(slices.Sorted(slices.Values(append(w.latelyOverloaded(to), hello.Floods...))))
+		}
 		return true
 	})
+}
+
+// latelyOverloaded returns the parts in a lane of the jobs that overloadWorkers has just picked.
+func (w *world) latelyOverloaded(lane actor.Addr) (cells []uint64) {
+	for _, j := range w.client.jobs {
+		for part := 0; j.overloadedAt != 0 && w.net.Now()-j.overloadedAt < time.Second && part < int(max(1, j.job.Spec.GetParts())); part++ {
+			if cell := model.CellOf(model.JobID(j.job.Id), part, int(j.job.Lanes)); actor.LanePort(cell.Lane()) == lane.Port {
+				cells = append(cells, uint64(cell))
+			}
+		}
+	}
+	return cells
 }
 
 // heldByRation reports whether a message's lane is answering its tries with a ration that overloadWorkers has asked for.

@@ -32,6 +32,8 @@ const (
 	drivenFuel = 50e6
 	drivenLag  = 500 * time.Millisecond
 	drivenFor  = 5 * time.Second
+	// But one that has computed of its own accord for spinningFor would be as busy without its inputs.
+	spinningFor = 100 * time.Millisecond
 	// One note is enough while the cells that are behind outnumber the cores by swamped to one. Each moment adds fuel that must be run.
 	swamped = 2
 	// No cell counts as losing unless the cores, or the one that it can use, are this busy.
@@ -181,7 +183,7 @@ func (p *Planner) short() (any bool) {
 	return any
 }
 
-func (c *busyCell) driven() bool { return c.inputs*drivenFuel > c.fuel }
+func (c *busyCell) driven() bool { return c.inputs*drivenFuel > c.fuel && c.Spinning < spinningFor }
 
 // needsCeiling spares a driven cell that keeps up, whatever its share. The others make room for it.
 // Its mailbox would keep it at a ceiling for good, so it has one only while this copy is behind.

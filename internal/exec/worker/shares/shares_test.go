@@ -9,7 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/cell"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/shard"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // job is a model of a busy cell. Its ceiling holds from the logical time at which it was asked for.
@@ -19,6 +18,8 @@ type job struct {
 	wants, cost float64
 	// inputs come with each period's work.
 	inputs int
+	// spins says that it would be as busy without them.
+	spins bool
 	// paces holds its ceiling in each period of the past; 0 is none.
 	paces []int
 	// at is in periods.
@@ -86,7 +87,9 @@ func (w *worker) run(span time.Duration, paused bool) (cores map[string]float64,
 				Cell: model.CellOf(model.JobID(i+1), 0, 1), At: model.Time(math.Round(j.at * float64(Every))),
 				AwayTime: time.Duration(j.used * float64(Every)), AwayFuel: int64(j.used * float64(Every) / j.cost),
 			}
-			s.Inputs = j.inputs
+			if s.Inputs = j.inputs; j.spins {
+				s.Spinning = time.Duration(s.At)
+			}
 			s.Lag, s.Hindered = now-time.Duration(s.At), j.pace(min(int(j.at), len(j.paces)-1)) < j.wants
 			if lag = max(lag, s.Lag); !paused {
 				w.Note(now, s)
@@ -184,10 +187,9 @@ func TestCellsThatAreFloodedWithMessagesAreSlowedInTheEnd(t *testing.T) {
 }
 
 func TestBusyCellsThatGetMessagesDoNotHoldUpTheHashes(t *testing.T) {
-	knownbug.Fails(t, "the hashes wait")
 	w := newWorker(2, jobs(8, "owner", 1000, 1))
 	for _, j := range w.jobs {
-		j.inputs = 1
+		j.inputs, j.spins = 1, true
 	}
 	for range 20 {
 		if _, lag := w.run(time.Second, false); lag > 2*time.Second {

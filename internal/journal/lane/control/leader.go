@@ -88,6 +88,12 @@ func (c *Leader) Receive(from actor.Addr, msg any) {
 		if from.Node.Role() == model.Worker {
 			c.staff.enlist(from.Node, m, c.topology)
 		}
+	case *journalpb.Overload:
+		if from.Node.Role() == model.Journal {
+			c.journalCeilings(from.Node, m)
+		} else if from.Node.Role() == model.Worker {
+			c.brakeSilentLane(m.Braked)
+		}
 	case *meshpb.GetTime:
 		if now, known := c.pilot.Now(); known {
 			c.env.Send(from, &meshpb.Time{Question: m, Time: int64(now)})
@@ -107,8 +113,6 @@ func (c *Leader) receiveFromJournal(from actor.Addr, msg any) {
 		}
 	case *meshpb.Executed:
 		c.pace.hear(from.Node, model.Epoch(m.Epoch))
-	case *journalpb.Overload:
-		c.journalCeilings(from.Node, m)
 	case clock.FirstWindow:
 		c.pilot.Hear(m)
 	case LiveJobs:
@@ -179,6 +183,18 @@ func (c *Leader) journalCeilings(from model.NodeID, decided *journalpb.Overload)
 	if c.writer.Admitting() && c.log.Raft.Writable() && !c.writer.Swamped() {
 		control := &journalpb.Control{Kind: &journalpb.Control_Overload{Overload: decided}}
 		c.writer.Add(&model.Input{Kind: model.KindControl, Source: model.SourceOf(from, 0), Body: model.Marshal(control)})
+	}
+}
+
+// brakeSilentLane takes a worker's word only for a lane that has no leader to judge it. That lane's cells are not running anyway.
+func (c *Leader) brakeSilentLane(cells []uint64) {
+	silent := c.silentLanes()
+	cells = slices.DeleteFunc(slices.Clone(cells), func(id uint64) bool {
+		_, isSilent := silent[uint32(model.CellID(id).Lane())]
+		return !isSilent
+	})
+	if len(cells) > 0 && c.writer.Rules().BrakesSenders() {
+		c.journalCeilings(c.env.Self().Node, &journalpb.Overload{Braked: cells})
 	}
 }
 

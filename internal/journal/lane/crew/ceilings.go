@@ -16,6 +16,21 @@ func (c *Crew) Ceilings() *journalpb.Overload {
 	return c.Wishes.Decide(c.env.Uptime(), c.copiesOf)
 }
 
+// Brakes is called at each tick. It returns what the grid is to hear of the cells that flood others, or nil.
+func (c *Crew) Brakes() *journalpb.Overload {
+	if c.ticks <= AdoptTicks {
+		return nil
+	}
+	before := c.brakes.Len()
+	decided := c.brakes.Decide(c.env.Uptime(), c.copiesOf)
+	if braked := c.brakes.Len(); before == 0 && braked > 0 {
+		c.env.Log().Warn("some parts are not catching up, so their messages to other parts and jobs are slowed", "lane", c.log.Lane, "parts", braked, "first", model.CellID(decided.Braked[0]))
+	} else if before > 0 && braked == 0 {
+		c.env.Log().Info("no part's messages are slowed any more", "lane", c.log.Lane)
+	}
+	return decided
+}
+
 // Ration brings the rations of the cells with backlogs up to date at a tick. It returns what the grid is to hear of their owners, or nil.
 func (c *Crew) Ration(backlogs *ceilings.Backlogs) *journalpb.Overload {
 	const renewalTicks = 5

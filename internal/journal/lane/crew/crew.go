@@ -10,6 +10,7 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/agreement"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ceilings"
@@ -39,6 +40,7 @@ const (
 type Crew struct {
 	Placement placement.Lane
 	Wishes    ceilings.Table
+	brakes    ceilings.Brakes
 	// As of the last tick, Millicores is what one copy of the cells used, and WakeSoon says that some cell's timer is near.
 	Millicores int
 	WakeSoon   bool
@@ -173,6 +175,10 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)
 	c.Placement.NoteDelay(from.Node, c.timeHello(from.Node, m))
 	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now), Replica: uint32(c.env.Self().Node), Feeder: uint32(c.feeders.of(from.Node))}
+	if seal := c.log.Ledger.Seal; rules.Of(seal).BrakesSenders() {
+		reply.Present = int64(seal.Time)
+		c.brakes.Hear(from.Node, m.Floods, now)
+	}
 	reply.Whole, reply.AccountGap = c.feeders.whole[from.Node], int64(c.writer.AccountGap())
 	if c.log.Raft.Heavy() {
 		reply.AccountGap = max(reply.AccountGap, int64(heavyAccountGap))

@@ -1,0 +1,119 @@
+package cell_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/cell"
+	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+)
+
+const (
+	flooder   = "def main(args):\n    while True:\n        send(pid(1, 0), 'x' * 4000)\n        sleep(0)"
+	forwarder = "def main(args):\n    while True:\n        m = recv()\n        send(pid(1, 0), m.value)\n        reply(m.origin)"
+)
+
+func brakeOf(on bool) *journalpb.Decision {
+	return &journalpb.Decision{Kind: &journalpb.Decision_Brake{Brake: on}}
+}
+
+// second runs a hundred epochs, and returns how many crossings they had. Each goes on from a checkpoint, if the lane takes those.
+func (l *lane) second(each func(epoch int)) int {
+	before := len(l.crossings)
+	for i := range 100 {
+		if l.checkpoint {
+			l.restore()
+		}
+		l.mark(10 * time.Millisecond)
+		each(i)
+		l.run()
+	}
+	return len(l.crossings) - before
+}
+
+func (l *lane) secondAfter(id model.CellID, decisions ...*journalpb.Decision) int {
+	return l.second(func(epoch int) {
+		if epoch == 0 && len(decisions) > 0 {
+			l.decide(id, decisions...)
+		}
+	})
+}
+
+func TestABrakeLeavesATrickleUntilItIsReleasedOrLapses(t *testing.T) {
+	var histories [][]block
+	for _, checkpoints := range []bool{false, true} {
+		l, id := newLane(t), cellOf(1, 0)
+		l.checkpoint = checkpoints
+		l.mark(0)
+		l.decide(id, startOf(t, flooder, &reprisev1.JobSpec{Parts: 2}))
+		l.run()
+		sent := []int{l.secondAfter(id), l.secondAfter(id, brakeOf(true)), l.secondAfter(id, brakeOf(false)), l.secondAfter(id, brakeOf(true))}
+		for range cell.BrakeLife / time.Second {
+			sent = append(sent, l.secondAfter(id))
+		}
+		// The trickle is just over two a second, and begins with a second's worth.
+		if want := []int{100, 4, 100, 4, 3, 2, 2, 2, 100}; !slices.Equal(sent, want) {
+			t.Errorf("each second had %v messages, want %v", sent, want)
+		}
+		l.end()
+		histories = append(histories, l.sortedBlocks())
+	}
+	if !slices.EqualFunc(histories[0], histories[1], func(a, b block) bool { return a.Epoch == b.Epoch && bytes.Equal(a.records, b.records) }) {
+		t.Error("checkpoints change the records")
+	}
+}
+
+func TestABrakeFillsNoMailbox(t *testing.T) {
+	l, id := newLane(t), cellOf(1, 0)
+	l.checkpoint = true
+	l.mark(0)
+	l.decide(id, startOf(t, forwarder, &reprisev1.JobSpec{Parts: 2, MemoryMib: 1}))
+	l.run()
+	messages := 0
+	// The bursts are far apart, and each would fill the mailboxes several times.
+	for second := range 16 {
+		l.second(func(epoch int) {
+			if epoch == 0 {
+				l.decide(id, brakeOf(true))
+			}
+			for i := 0; i < 5 && second%8 == 0; i++ {
+				l.client(id, model.Item{Flags: model.FlagWantReply, Payload: make([]byte, 4000)})
+				messages++
+			}
+		})
+	}
+	if l.secondAfter(id, brakeOf(false)); len(l.outputs) != messages {
+		t.Errorf("%d of %d messages were answered", len(l.outputs), messages)
+	}
+}
+
+func TestMailThatIsNeverReadDoesNotUndoABrake(t *testing.T) {
+	l, id := newLane(t), cellOf(1, 0)
+	l.mark(0)
+	l.decide(id, startOf(t, flooder, &reprisev1.JobSpec{Parts: 2}))
+	sent := 0
+	for range 8 {
+		sent = l.second(func(int) {
+			l.decide(id, brakeOf(true))
+			l.client(id, model.Item{Payload: make([]byte, 10_000)})
+		})
+	}
+	if sent > 3 {
+		t.Errorf("it still sends %d messages a second", sent)
+	}
+}
+
+func TestEarlierRulesHaveNoBrake(t *testing.T) {
+	l, id := newLane(t), cellOf(1, 0)
+	l.mark(0)
+	l.decide(id, startOf(t, flooder, &reprisev1.JobSpec{Parts: 2}))
+	l.semantics = 6
+	l.run()
+	if sent := l.secondAfter(id, brakeOf(true)); sent != 100 {
+		t.Errorf("it sends %d messages a second", sent)
+	}
+}

@@ -1,6 +1,6 @@
 # A flood outran a lane's return
 
-**Fixed where the cluster can carry the flood.** It is a stall, and 6b0dee3a has it too.
+**Fixed.** It is a stall, and 6b0dee3a has it too.
 
 **How it shows.** Jobs of four parts each send 4 kB a part in every epoch, and one of two data lanes loses its majority. After its return the hashes fall ever further behind, and some jobs of other researchers wait.
 Here five journal nodes and three workers of 1 GiB shared three cores. All kept up until the outage.
@@ -31,8 +31,12 @@ Sixteen such jobs on two cores, with three journal nodes, after all workers were
 | With ceilings for such parts too | 262 | 870 | 3,367 |
 | With the gate's fix too | 265 | 12 | 13 |
 
-**Still open.** A flood that the cluster cannot carry at all is not slowed. [One attempt](../experiments/ceilings-for-floods.patch) gave a part that loses ground for 5 s half the pace that it had kept, and priced
-crossings as a surge under low ceilings. With the same jobs on one core, the hashes still lost 60 epochs a second, against about 70 without. The new price raised the fuel by which the next ceiling was measured, and forbidding a rise did not help.
-A price under every ceiling was not tried: a sound job that is briefly slowed would lose messages to full mailboxes. Cancel such jobs.
+**That was not enough.** Sixteen such jobs kept up on two of three cores, and after an outage of 30 s the hashes still lost 37 epochs a second. [One attempt](../experiments/ceilings-for-floods.patch) gave a part that loses ground
+half the pace that it had kept, and priced crossings as a surge under low ceilings. The new price raised the fuel by which the next ceiling was measured, and the lag grew nearly as fast.
 
-**Tests.** `TestAGateThatIsShortOfRoomKeepsItsLaneBusy`, `TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed` and `TestInputsThatWaitedOnTheDiskChangeNothing`. Marked: `TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp`.
+**Second fix.** A part that does not catch up gets [a brake](../brakes.md), even while its lane is down. The same jobs were then 17 epochs behind, 10 s after the lane's return. That is one run each. It waits for semantics 7.
+
+**Tests.** `TestAGateThatIsShortOfRoomKeepsItsLaneBusy`, `TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed`, `TestInputsThatWaitedOnTheDiskChangeNothing` and `TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp`;
+`brake_test.go` in `internal/core/cell`, and `brakes_test.go` in the simulator.
+
+**Cost.** A part that is over a second late, and has a brake, also runs up to a second late in logical time.

@@ -1,0 +1,38 @@
+# Brakes on cells that do not catch up
+
+## Problem
+
+Logical time goes on while a cell waits, so a part that sends in every epoch owes all the messages of an outage. Those are fixed by the journal, and new ones fall due as fast as ever.
+A cluster that is behind also carries less than a calm one. So a flood that used two of three cores [never caught up](bugs/a-flood-outran-a-lanes-return.md).
+
+## The rule
+
+A cell that is late, and is not catching up, gets a **brake**: in the epochs from then on, it may send other cells only a trickle. So a cell is slowed in logical time only while it is late in real time anyway.
+
+| Step | Who decides | How |
+|---|---|---|
+| A cell is a sender | Its copy | It has lately sent more than the trickle of 8 KiB a second. |
+| It is not catching up | Each worker | It is over 1 s behind its lane, and by what it gained in 2 s would need over 15 s. That lasts until it is within 0.5 s. |
+| It gets a brake | The lane's leader | Its second fastest copy says so, as for [ceilings](busy-neighbours.md#ceilings). |
+| The same, in a lane without a leader | The control lane's leader | Any worker says so, and the lane has sent no report for 1.5 s. |
+| It rests | The cell, under semantics 7 | No step begins until the trickle has paid for what was sent, or for a second. |
+| It loses no mail | The cell | It does not rest while over 256 KiB of mail waits, or an eighth of its room, unless it has taken none for 5 s. |
+
+The fourth row is why a long outage leaves little to make up. The brakes lie among the markers that the lane takes when it returns.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| [Lower ceilings, and dearer crossings under them](experiments/ceilings-for-floods.patch) | Tried earlier. Fuel pays for taking messages too, so a ceiling that stops a flood fills its receivers' mailboxes. And the right ceiling has to be estimated, where a brake is on or off. |
+| A window on what the marker does not call settled | It needs no worker's word. But settling needs every lane, so a dead lane would stop the others' calls. |
+| A window that receivers open by echoes | Not built. A part that has ended cannot answer, and a rerun or a restore would have to supply the echoes, or its cells would wait for ever. Without a brake's decision, a cell just runs. |
+| A flag in the seal for a lane that is down | It would slow every sender in that lane, and does nothing for those that send to it. |
+
+## Limits
+
+- A flood that the cluster cannot carry runs in spurts, and the hashes lag by some seconds.
+- A cell that passes on each message that it gets is not slowed beyond its first 256 KiB of mail. Its sources are: clients by rations, and other cells by their brakes.
+- The first three seconds of an outage are still owed.
+- Each braked cell costs a decision every 1.7 s, which the grids keep until its lane is back.
+- Replies and telemetry have no brake.

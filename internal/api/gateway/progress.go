@@ -83,7 +83,7 @@ func explainStrain(s *meshpb.Strain, spec *reprisev1.JobSpec) string {
 	case s.LagMs > s.StrainedMs && s.Spilled:
 		return fmt.Sprintf("is %v behind, and waits on a worker's disk; the workers are short of memory", span)
 	case s.LagMs > s.StrainedMs:
-		return fmt.Sprintf("is %v behind; a long operation or a busy worker holds it up", span)
+		return fmt.Sprintf("is %v behind on its workers", span)
 	case millicores < cell.MaxMillicores:
 		return fmt.Sprintf("has used all of its %d millicores for %v%s; the job needs more parts, or more millicores", millicores, span, mail)
 	}

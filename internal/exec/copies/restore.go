@@ -164,7 +164,7 @@ func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) {
 	case len(m.Data) > 0:
 		f.take(int(number), m.Data)
 	default:
-		if from == f.replica {
+		if f.Troubles.noteLack(from, m.Others); from == f.replica {
 			r.others = m.Others
 		}
 		if from == f.holder(piece.Pack) {
@@ -227,6 +227,7 @@ func (f *Subscriber) take(number int, data []byte) {
 			return
 		}
 		delete(r.early, r.joined)
+		f.Troubles.lacking, f.Troubles.denied = nil, false
 	}
 	if r.joined < r.chunks() {
 		f.askChunk()
@@ -252,6 +253,7 @@ func (f *Subscriber) resume(ref *journalpb.CheckpointRef, saved stored.File) {
 		f.Reject(err)
 	default:
 		f.restoredAt = f.env.Uptime()
+		f.Troubles.loads, f.Troubles.furthest = f.Troubles.loads+1, 0
 		f.look()
 	}
 }

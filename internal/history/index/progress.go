@@ -13,6 +13,6 @@ func (l *Lane) Progress(goal uint64) stall.Mark {
 	at := l.open.books.Index
 	return stall.Mark{
 		What: fmt.Sprintf("its index of lane %d", l.Lane), At: at + l.imported.Load(), Idle: at >= goal || l.failure != nil,
-		Cause: fmt.Sprintf("it waits for entry %d; check the node's disk, and the archive", at+1),
+		Cause: fmt.Sprintf("it waits for entry %d", at+1),
 	}
 }

@@ -61,7 +61,7 @@ func (l *Lane) explainedMarks() []stall.Mark {
 	if waiting := l.waiting(); waiting != "" {
 		marks[0].Cause = waiting
 	} else if l.leader.writer.CommitWait() >= slowCommit {
-		marks[0].Cause = "a majority of its replicas do not save its entries; check their disks, and the links between them"
+		marks[0].Cause = "a majority of its replicas have yet to confirm its entries" + slowDisks(l.log)
 	}
 	return marks
 }

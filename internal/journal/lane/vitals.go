@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -73,10 +74,23 @@ func (v *vitals) timeCommits(wait time.Duration) {
 func (v *vitals) problems(log *logbook.Log, marks []stall.Mark) []string {
 	problems := v.board.Problems(log.Env.Uptime(), marks...)
 	if bits.OnesCount64(v.overdue) >= slowTicks {
-		problems = append(problems, fmt.Sprintf("lane %d takes up to %v to commit; check the disks of its nodes, and the links between them",
-			log.Lane, v.longestCommit.Round(logbook.TickEvery)))
+		problems = append(problems, fmt.Sprintf("lane %d takes up to %v to commit%s", log.Lane, v.longestCommit.Round(logbook.TickEvery), slowDisks(log)))
 	}
 	return problems
+}
+
+// slowDisks ends a sentence about slow commits with the disks that are slow enough to explain them. Full cores or links look alike, so those are not named.
+func slowDisks(log *logbook.Log) string {
+	var slow []string
+	for _, peer := range log.Raft.Peers() {
+		if delay := log.Raft.DiskDelay(peer.Node); delay >= slowCommit/2 {
+			slow = append(slow, fmt.Sprintf("%s takes %v for a write", peer.Node, delay.Round(10*time.Millisecond)))
+		}
+	}
+	if len(slow) == 0 {
+		return ""
+	}
+	return "; the disk of " + strings.Join(slow, ", and that of ")
 }
 
 // copyTroubles names each node's first, since a full disk is that of all its copies.

@@ -92,11 +92,14 @@ func (g *Group) diskDelay() time.Duration {
 }
 
 // Hung reports whether a replica's disk keeps a write waiting for seconds. Such a replica still answers heartbeats.
-func (g *Group) Hung(node model.NodeID) bool {
+func (g *Group) Hung(node model.NodeID) bool { return g.DiskDelay(node) > hungAfter }
+
+// DiskDelay returns how long a replica's writes take, as it last said.
+func (g *Group) DiskDelay(node model.NodeID) time.Duration {
 	if node == g.self {
-		return g.diskDelay() > hungAfter
+		return g.diskDelay()
 	}
-	return g.peer(node).diskDelay > hungAfter
+	return g.peer(node).diskDelay
 }
 
 func (g *Group) writeCost() time.Duration {

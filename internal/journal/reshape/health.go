@@ -101,7 +101,7 @@ func replicaProblems(lane *reprisev1.LaneStatus, r *reprisev1.ReplicaStatus) []s
 	switch {
 	case r.Learner:
 	case !r.Healthy:
-		return []string{fmt.Sprintf("lane %d: %s is not keeping up, and is %d entries behind; it may be down or restarting, or its disk full or stuck", lane.Lane, r.Node, r.Lag)}
+		return []string{fmt.Sprintf("lane %d: %s is not keeping up, and is %d entries behind", lane.Lane, r.Node, r.Lag)}
 	case r.Lag > lagEntries:
 		return []string{fmt.Sprintf("lane %d: %s is %d entries behind", lane.Lane, r.Node, r.Lag)}
 	}

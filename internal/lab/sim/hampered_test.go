@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/stall"
 	"github.com/reprise-grid/reprise/test/tier"
@@ -223,7 +224,7 @@ func TestWhatStandsStillIsNamedWithItsCause(t *testing.T) {
 			for _, m := range w.journals {
 				m.Disk().SetSpeed(disk.Speed{Sync: 1100 * time.Millisecond})
 			}
-		}, 0, []string{"lane 0 takes up to", "to commit"}},
+		}, 0, []string{"lane 0 takes up to", "to commit", "the disk of journal-"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -238,5 +239,29 @@ func TestWhatStandsStillIsNamedWithItsCause(t *testing.T) {
 				t.Errorf("the problems are %q, want %q", status.GetProblems(), c.want)
 			}
 		})
+	}
+}
+
+func TestSoundDisksAreNotBlamedForSlowCommits(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(0, func(w *world) bool { return len(w.workers) == 3 })
+	for _, a := range w.journals {
+		for _, b := range w.journals {
+			if a != b {
+				w.net.SetRoute(a.ID(), b.ID(), simnet.Conditions{Latency: 450 * time.Millisecond})
+			}
+		}
+	}
+	slow := false
+	for range 60 {
+		w.net.Run(time.Second)
+		for _, problem := range w.laneStatus(0).GetProblems() {
+			if slow = slow || strings.Contains(problem, "to commit"); strings.Contains(problem, "disk") {
+				t.Fatalf("the problem is %q", problem)
+			}
+		}
+	}
+	if !slow {
+		t.Error("the slow commits are no problem")
 	}
 }

@@ -215,7 +215,7 @@ func (*Leader) Describe(*reprisev1.LaneStatus) {}
 // Causes says why the epochs, their verification and their hashes would stand still.
 func (c *Leader) Causes() []string {
 	return []string{
-		"its leader seals no epoch; check the clocks and the disks of its nodes",
+		"its leader seals no epoch",
 		c.verifier.WhyUnverified(func(int) []model.NodeID { return c.log.GridHosts() }),
 		c.whyUnchained(),
 	}

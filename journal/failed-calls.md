@@ -72,7 +72,7 @@ The first plan sent such writes to the interpreter's slow path. That costs more 
 ## Noting changes
 
 In semantics 7, a step that gets no copy keeps only its stack, and a note for each change: the object, the position, and what was there. A failure takes them back in reverse, and rebuilds the index of each dict that gained or lost a key.
-So the cost follows what a call changes, and not what the service holds. While notes are taken, the inner loop leaves every change to the general code, which keeps the barrier to one test in each of six places.
+So the cost follows what a call changes, and not what the service holds. While notes are taken, the inner loop leaves every change to the general code, but for [objects that a note has whole](bugs/notes-made-a-sound-service-slow.md). That keeps the barrier to one test in each of a few places.
 
 | Option | Against |
 |---|---|

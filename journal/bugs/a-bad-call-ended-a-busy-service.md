@@ -10,8 +10,7 @@
 
 **Test.** `TestAFailedCallEndsNoServiceThatIsBusy`, `TestABusyServiceLosesWhatAFailedCallChanged`, `TestChangesThatAreTakenBackLeaveNoTrace`.
 
-**Cost.** Such a service copies its stack for each call, and each write leaves the interpreter's fast paths. An independent tester (a model) gave one 1,500 calls of 20,000 writes. Its workers took 8 to 11 s of processor time, where the last release took 1.1 to 1.5 s. Fuel rose only half as much, so other jobs on those workers pay for the rest. Calls of 500 writes cost no more than before.
-Keeping the notes' buffer between calls, and noting a small list only once, should win back most of that.
+**Cost.** Such a service copies its stack for each call, and a write that needs a note leaves the interpreter's fast paths. At first every write did, which [made sound services slow](notes-made-a-sound-service-slow.md).
 
-**Left.** It still ends if a call fails in a later step, or after half a million changes under the default memory limit. Objects that the step itself has made are noted too, and so kept alive: 150 scratch arrays of 1.6 MB, each written once, ended a service. A census could drop the notes of what nothing else reaches.
+**Left.** It still ends if a call fails in a later step, or after half a million changes to large objects under the default memory limit.
 A running service must be submitted again to get the rule.

@@ -6,7 +6,7 @@ import (
 )
 
 // A thread whose data is too large to copy for each step can have its changes noted instead, and taken back.
-// Only its stack is copied. While changes are noted, none is made by the inner loop. The notes are saved state.
+// Only its stack is copied. The inner loop makes no change that needs a note. The notes are saved state.
 
 // These are part of the semantics.
 const (
@@ -14,7 +14,12 @@ const (
 	// The notes may take one part in notesOf of the memory limit, and keep one part in pinnedOf alive. Past either, the snapshot is lost.
 	notesOf, pinnedOf = 8, 4
 	noteBytes         = 4 * valueBytes
+	// One note in wholeEvery takes its whole object, if that is no larger than so many notes. So what changes often soon needs no more.
+	wholeEvery = 256
 )
+
+// maxSpareNotes is enough for a step of some milliseconds.
+const maxSpareNotes = 4 << 20 / noteBytes
 
 // A note says how to take back one change of an object.
 type note struct {
@@ -25,6 +30,17 @@ type note struct {
 	old Value
 	// bits are an array's element, or a key's hash.
 	bits uint64
+}
+
+// isWhole reports whether no later change of its object needs a note. A damaged checkpoint's note may have no object.
+func (n note) isWhole() bool {
+	return (n.kind == wasAll || n.object.is(kindCell)) && n.object.header() != nil
+}
+
+func (s *Snapshot) add(n note) {
+	if s.notes = append(s.notes, n); s.method == noted && n.isWhole() {
+		*n.object.header() |= wholeBit
+	}
 }
 
 type noteKind int
@@ -66,7 +82,12 @@ func (m *Machine) NoteChanges(s *Snapshot, t *Thread, beside Value) {
 // stopNoting leaves the snapshot without its notes.
 func (m *Machine) stopNoting() {
 	s := m.noting
-	if clear(s.notes); cap(s.notes) <= maxScratchBytes/noteBytes {
+	for _, n := range s.notes {
+		if n.isWhole() {
+			*n.object.header() &^= wholeBit
+		}
+	}
+	if clear(s.notes); cap(s.notes) <= maxSpareNotes {
 		m.spareNotes = s.notes[:0]
 	}
 	s.notes, s.method, m.noting, m.changing = nil, lost, nil, Value{}
@@ -84,10 +105,16 @@ func (m *Machine) dropNotes(s *Snapshot) {
 	}
 }
 
+// mustNote reports whether a change of an object needs a note.
+func (m *Machine) mustNote(v Value) bool { return m.noting != nil && *(*header)(v.p)&wholeBit == 0 }
+
 // note never fails, so that no change is noted that is then not made.
 func (m *Machine) note(n note) {
 	s := m.noting
-	if s == nil {
+	if !m.mustNote(n.object) {
+		return
+	} else if n.kind == wasElement && len(s.notes)%wholeEvery == wholeEvery-1 && !n.isWhole() && ownBytes(n.object) <= wholeEvery*noteBytes {
+		m.noteAll(n.object)
 		return
 	}
 	m.fuel += fuelNote
@@ -98,12 +125,12 @@ func (m *Machine) note(n note) {
 		return
 	}
 	share(n.object)
-	s.notes = append(s.notes, n)
+	s.add(n)
 }
 
-// noteAll comes before a change to the whole of a list, dict or set.
+// noteAll comes before a change to the whole of a list, array, dict or set.
 func (m *Machine) noteAll(v Value) {
-	if m.noting == nil {
+	if !m.mustNote(v) {
 		return
 	}
 	bytes := ownBytes(v)
@@ -111,6 +138,9 @@ func (m *Machine) noteAll(v Value) {
 	var old Value
 	if v.Kind() == KindList {
 		old = object(KindList, &sequence{elems: appendBulk(m, nil, v.seq().elems...)})
+	} else if v.isArray() {
+		old = arrayValue(v.Kind(), v.arrayLen())
+		copy(old.array(), v.array())
 	} else {
 		d := v.dict()
 		old = object(v.Kind(), &dict{
@@ -156,10 +186,12 @@ func (m *Machine) isNoted(array Value) bool {
 func (m *Machine) weighNotes(c *Census) {
 	live := c.bytes
 	c.thread(&m.noting.Thread)
+	c.Value(m.noting.Beside)
 	for _, n := range m.noting.notes {
-		c.Value(n.object)
 		c.Value(n.old)
 	}
+	// What nothing else reaches was made by the step, and need not be taken back.
+	m.noting.notes = slices.DeleteFunc(m.noting.notes, func(n note) bool { return !c.hasMet(n.object) })
 	if c.bytes-live > m.limit/pinnedOf {
 		m.giveUpNotes()
 	}
@@ -192,6 +224,8 @@ func (m *Machine) takeBack(n note) bool {
 	case n.object.immutable():
 	case kind == KindDict || kind == KindSet:
 		return n.object.dict().takeBack(n)
+	case n.object.isArray() && n.kind == wasAll:
+		return n.old.isArray() && copy(n.object.array(), n.old.array()) == n.object.arrayLen()
 	case n.object.isArray() && n.at < n.object.arrayLen():
 		n.object.array()[n.at] = n.bits
 		return true
@@ -280,6 +314,6 @@ func (d *Decoder) Notes(s *Snapshot) {
 		d.m.noting = s
 	}
 	for left := d.Count(); left > 0 && d.err == nil; left-- {
-		s.notes = append(s.notes, note{d.Value(), noteKind(d.upTo(int(noteKinds - 1))), d.upTo(math.MaxInt32), d.Value(), d.Uint()})
+		s.add(note{d.Value(), noteKind(d.upTo(int(noteKinds - 1))), d.upTo(math.MaxInt32), d.Value(), d.Uint()})
 	}
 }

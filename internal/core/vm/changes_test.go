@@ -3,9 +3,7 @@ package vm
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -18,13 +16,11 @@ var notedStatements = append([]string{
 	"d = {'a': 1, 'b': d}", "small['a'] += 1", "small['n%d' % i] = i", "small['c'] = i", "s.add(i)", "s.update(range(20))", "s.discard(i)", "s.add(3)\ns.remove(3)",
 	"s.add(1)\ns.pop()", "s.clear()", "shared = shared + [get()]", "shared = [i]", "l = [post(w).value.sum() for k in range(2)]", "d = {k: post(w).value for k in range(2)}",
 	"for k in walked:\n  walked[k] += 1\n  post(w)", "(words(200) + i).add_at(0, 1)\nnote(len(words(200) + 9))", "m.value.add_at(1, 1)", "note(random.random())",
+	"l.append(0)\nfor k in range(300): l[k % len(l)] = k", "for k in range(600):\n  n[k % 200] += 1\n  w.add_at(k % 7, 1)", "for k in range(300): small['a'] += 1",
+	"for k in range(300): d[k % 9] = [k]", "for k in range(300):\n  d[k] = 1\n  d.pop(k)", "for k in range(300): shared = [k]", "for k in range(300): (words(200) + k).add_at(0, 1)",
 }, changingStatements...)
 
 func notedProgram(seed uint64) string {
-	random, body := rand.New(rand.NewPCG(seed, 0)), ""
-	for range 25 {
-		body += "\n" + notedStatements[random.IntN(len(notedStatements))]
-	}
 	return fmt.Sprintf(`
 def main():
   w, f, n = word.stream(200, 1), floats(300), ints(range(200))
@@ -33,7 +29,7 @@ def main():
   for i in range(4):
     m = post(w)%s
   note([w.sum(), f.sum(), n.sum(), l, d, s, small, walked, shared])
-`, strings.ReplaceAll(body, "\n", "\n    "))
+`, drawBody(seed, 25, notedStatements))
 }
 
 func saveThread(m *Machine, t *Thread) []byte {
@@ -99,12 +95,14 @@ func TestChangesThatAreTakenBackLeaveNoTrace(t *testing.T) {
 
 func TestNotesAreGivenUpBeforeTheyTakeMuchMemory(t *testing.T) {
 	for body, keeps := range map[string]bool{
-		"for i in range(1000): l[0] = i":              true,
-		"l = [i for i in range(20000)]":               true,
-		"for i in range(20000): l[0] = i":             false,
-		"for i in range(1000): ints(1000 + i)[0] = 1": false,
+		"for i in range(1000): large[0] = i":              true,
+		"l = [i for i in range(20000)]":                   true,
+		"for i in range(20000): l[0] = i":                 true,
+		"for i in range(1000): ints(1000 + i)[0] = 1":     true,
+		"for i in range(20000): large[0] = i":             false,
+		"for i in range(1000): large[0] = ints(1000 + i)": false,
 	} {
-		r, s := newRunner(t, mustCompile(t, "def main():\n  l = [0]\n  wait()\n  "+body+"\n  wait()"), 1<<20), new(Snapshot)
+		r, s := newRunner(t, mustCompile(t, "def main():\n  l, large = [0], [0] * 2000\n  wait()\n  "+body+"\n  wait()"), 1<<20), new(Snapshot)
 		for r.thread.Status() != Blocked {
 			r.step(testBudget)
 		}
@@ -113,6 +111,27 @@ func TestNotesAreGivenUpBeforeTheyTakeMuchMemory(t *testing.T) {
 			t.Errorf("%q can be taken back: %t, and its error is %v", body, !keeps, r.err)
 		} else if !keeps && slices.ContainsFunc(s.Thread.stack, func(v Value) bool { return !v.IsAbsent() }) {
 			t.Errorf("after %q, the lost snapshot still holds objects", body)
+		}
+	}
+}
+
+func TestFrequentChangesOfSmallObjectsCostLittleMoreWhenTheyAreNoted(t *testing.T) {
+	for _, change := range []string{"l[k % 256] = k", "h[k % 256] += 1", "w.add_at(k & 255, 1)", "d['n'] += 1", "d[k % 100] = k", "l[k % 256] = k; h[k % 256] = k"} {
+		var fuel [2]int64
+		for noting := range fuel {
+			r := newRunner(t, mustCompile(t, "def main():\n  l, h, w, d = [0] * 256, ints(256), words(256), {'n': 0}\n  wait()\n  for k in range(20000): "+change+"\n  wait()"), 0)
+			for r.thread.Status() != Blocked {
+				r.step(testBudget)
+			}
+			if noting == 1 {
+				r.m.NoteChanges(new(Snapshot), r.thread, None)
+			}
+			before := r.m.fuel
+			r.step(testBudget)
+			fuel[noting] = r.m.fuel - before
+		}
+		if fuel[0] < 20000 || fuel[1] > fuel[0]*5/4 {
+			t.Errorf("%s takes %d fuel, and %d if noted", change, fuel[0], fuel[1])
 		}
 	}
 }

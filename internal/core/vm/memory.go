@@ -122,6 +122,8 @@ func (w walk) meet(h *header) (number int, isNew bool) {
 	return int(mark - w.first), isNew
 }
 
+func (w walk) hasMet(v Value) bool { return v.header() != nil && *v.header()&^flagBits >= w.first }
+
 // eachChild calls f for every value that v holds directly.
 func eachChild(v Value, f func(Value)) {
 	switch kind := v.Kind(); {

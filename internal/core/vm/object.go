@@ -8,15 +8,16 @@ import (
 
 // header starts every object that has an identity. Its top bit says that the
 // object and all it reaches are immutable, and the next that the VM knows of
-// every reference to it (see reuse.go). The rest is never saved and affects no result:
-// a bit for arrays that a snapshot has yet to copy, and scratch space for traversals (see walk).
+// every reference to it (see reuse.go). The rest is never saved: a bit for arrays that a snapshot has
+// yet to copy, one for objects that a note has whole (see changes.go), and scratch space for traversals (see walk).
 type header uint64
 
 const (
 	frozenBit header = 1 << 63
 	soleBit   header = 1 << 62
 	owedBit   header = 1 << 61
-	flagBits         = frozenBit | soleBit | owedBit
+	wholeBit  header = 1 << 60
+	flagBits         = frozenBit | soleBit | owedBit | wholeBit
 )
 
 func (h header) frozen() bool { return h&frozenBit != 0 }

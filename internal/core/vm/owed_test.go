@@ -19,11 +19,16 @@ var changingStatements = []string{
 	"note(mix(w + 3, len(post(n).value)).sum())\nnote(len(words(200)))", "note(w.dot(post(w + 2).value))", "note(len(copy(w)))",
 }
 
-func changingProgram(seed uint64) string {
+// drawBody returns so many of the statements, indented for a loop in a function.
+func drawBody(seed uint64, count int, statements []string) string {
 	random, body := rand.New(rand.NewPCG(seed, 0)), ""
-	for range 14 {
-		body += "\n" + changingStatements[random.IntN(len(changingStatements))]
+	for range count {
+		body += "\n" + statements[random.IntN(len(statements))]
 	}
+	return strings.ReplaceAll(body, "\n", "\n    ")
+}
+
+func changingProgram(seed uint64) string {
 	return fmt.Sprintf(`
 def main():
   w, f, n = word.stream(200, 1), floats(300), ints(range(200))
@@ -31,7 +36,7 @@ def main():
   for i in range(4):
     m = post(w)%s
   note([w.sum(), f.sum(), n.sum(), kept[0].sum(), kept[1]["a"].sum()])
-`, strings.ReplaceAll(body, "\n", "\n    "))
+`, drawBody(seed, 14, changingStatements))
 }
 
 // snapshots takes one at most of the times that the program blocks, and returns two of every three as they are after the next step.

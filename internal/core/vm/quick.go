@@ -35,7 +35,7 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 				continue
 			}
 		case quickSetCell:
-			if v := *w.register(in.a); v.is(kindCell) && !v.seq().frozen() && m.noting == nil {
+			if v := *w.register(in.a); v.is(kindCell) && !v.seq().frozen() && !m.mustNote(v) {
 				v.seq().elems[0] = w.value(in.b)
 				continue
 			}
@@ -270,14 +270,14 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 			}
 		case quickSetIndex:
 			switch x, i, v := w.value(in.a), w.value(in.b), w.value(in.c); {
-			case !i.isInt() || m.noting != nil:
-			case x.isArray() && i.n < uint64(x.arrayLen()) && v.p == element(x.tag(), 0).p && !(*header)(x.p).frozen():
+			case !i.isInt():
+			case x.isArray() && i.n < uint64(x.arrayLen()) && v.p == element(x.tag(), 0).p && !(*header)(x.p).frozen() && !m.mustNote(x):
 				full := (*header)(x.p).owed() && !m.owed.remember(x.word(i.n))
 				if *x.word(i.n) = v.n; full {
 					return in, left, false
 				}
 				continue
-			case x.is(KindList) && i.n < uint64(len(x.seq().elems)) && !x.seq().frozen():
+			case x.is(KindList) && i.n < uint64(len(x.seq().elems)) && !x.seq().frozen() && !m.mustNote(x):
 				x.seq().elems[i.n] = v
 				continue
 			}
@@ -315,7 +315,7 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 			}
 		case quickAppend:
 			list, x := w.value(in.b), w.value(in.c)
-			if !list.is(KindList) || list.seq().frozen() || x.isArray() || !m.hasRoom(valueBytes) || m.noting != nil {
+			if !list.is(KindList) || list.seq().frozen() || x.isArray() || !m.hasRoom(valueBytes) || m.mustNote(list) {
 				break
 			}
 			if s := list.seq(); len(s.elems) < cap(s.elems) {
@@ -328,7 +328,7 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 			}
 		case quickCollect:
 			list := *w.register(in.a)
-			if !list.is(KindList) || list.seq().frozen() || !m.hasRoom(valueBytes) || m.noting != nil {
+			if !list.is(KindList) || list.seq().frozen() || !m.hasRoom(valueBytes) || m.mustNote(list) {
 				break
 			}
 			if s := list.seq(); len(s.elems) < cap(s.elems) {
@@ -340,7 +340,7 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 			}
 		case quickPutText:
 			x, key := w.value(in.a), w.value(in.b)
-			if !x.is(KindDict) || x.dict().frozen() || len(x.dict().entries) >= smallDict || m.noting != nil {
+			if !x.is(KindDict) || x.dict().frozen() || len(x.dict().entries) >= smallDict || m.mustNote(x) {
 				break
 			}
 			d := x.dict()
@@ -441,7 +441,7 @@ func (m *Machine) runQuick(w operands, in *quick, left int64) (_ *quick, _ int64
 			}
 		case quickAddAt:
 			x, i, v := w.value(in.b), w.value(in.c), w.value(in.d)
-			if x.is(KindWords) && i.isInt() && v.isInt() && i.n < uint64(x.arrayLen()) && !(*header)(x.p).frozen() && m.noting == nil {
+			if x.is(KindWords) && i.isInt() && v.isInt() && i.n < uint64(x.arrayLen()) && !(*header)(x.p).frozen() && !m.mustNote(x) {
 				full := (*header)(x.p).owed() && !m.owed.remember(x.word(i.n))
 				*x.word(i.n) += v.n
 				if w.register(in.a).set(None); full {

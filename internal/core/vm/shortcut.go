@@ -168,7 +168,7 @@ func (m *Machine) takeShortCut(q *quick, w operands, methods []*methodTable) (do
 		}
 	case cutSetIndex, cutPutNew:
 		x, key := w.value(q.a), w.value(q.b)
-		if !x.is(KindDict) || x.dict().frozen() || m.noting != nil {
+		if !x.is(KindDict) || x.dict().frozen() || m.mustNote(x) {
 			return false
 		}
 		i, hash := m.locateIn(q, x.dict(), key)

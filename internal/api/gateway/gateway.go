@@ -141,7 +141,7 @@ func Start(config Config) *Gateway {
 	codecs := newCodecs()
 	options := append(codecs.options(),
 		serving.Options(MaxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(throttled), trailing{}, g.metrics, errorCodes{g.explain},
-			connect.UnaryInterceptorFunc(g.judgeAnswers), unread{}, shares{g.door}, g.graceChecks()))
+			answerJudge{g}, unread{}, shares{g.door}, g.graceChecks()))
 	path, api := reprisev1connect.NewRepriseServiceHandler(g, options...)
 	// The cluster's status is most wanted, and a lost node declared, when there is no majority to confirm a token.
 	g.mux.Handle(path, g.tokens.Authenticate(g.advertise(g.door.guard(api)), reprisev1connect.RepriseServiceGetClusterProcedure,

@@ -31,6 +31,8 @@ type knownJobs struct {
 	// stalled says that the feed has brought nothing for seconds.
 	stalled atomic.Bool
 	doubts  doubts
+	// amendments rises when the node hears of one.
+	amendments atomic.Uint64
 }
 
 // outline is a job without its arguments and result, which can be large.
@@ -79,6 +81,11 @@ func (k *knownJobs) noteAsOf(job *reprisev1.Job, epoch uint64) *outline {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if o.revision > 0 {
+		if earlier := k.last(job.Id); earlier == nil || earlier.revision < o.revision {
+			k.amendments.Add(1)
+		}
+	}
 	if o.ended {
 		k.live.Remove(job.Id)
 		k.ended.put(job.Id, o)
@@ -94,6 +101,10 @@ func (k *knownJobs) noteAsOf(job *reprisev1.Job, epoch uint64) *outline {
 func (k *knownJobs) peek(id uint64) *outline {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	return k.last(id)
+}
+
+func (k *knownJobs) last(id uint64) *outline {
 	o, ok := k.live.Get(id)
 	if !ok {
 		o = k.ended.get(id)
@@ -176,6 +187,9 @@ func (k *knownJobs) take(update *meshpb.GridUpdate, afterGap bool) {
 		if job.Revision > 0 && final(job) { // A slow look-up may yet bring an earlier revision.
 			k.amended[job.Id] = update.Epoch
 		}
+	}
+	if afterGap || len(update.Amended) > 0 {
+		k.amendments.Add(1)
 	}
 	k.mu.Unlock()
 	for _, job := range update.Jobs {

@@ -85,26 +85,46 @@ func (c *testCluster) placeScript(job uint64, owner string) *client.Client {
 
 // firstAnswer returns the error of a call, or of a stream that fails before its first message.
 func firstAnswer(ctx context.Context, over *http.Client, endpoint string, method protoreflect.MethodDescriptor, text string) error {
+	return eachAnswer(ctx, over, endpoint, method, requestOf(method, text), func(string) bool { return false })
+}
+
+func requestOf(method protoreflect.MethodDescriptor, text string) *dynamicpb.Message {
 	request := dynamicpb.NewMessage(method.Input())
-	if err := protojson.Unmarshal([]byte(text), request); err != nil {
-		panic(err)
-	}
+	must(0, protojson.Unmarshal([]byte(text), request))
+	return request
+}
+
+// eachAnswer shows a method's answers, as text, while more are wanted.
+func eachAnswer(ctx context.Context, over *http.Client, endpoint string, method protoreflect.MethodDescriptor, request *dynamicpb.Message,
+	wantsMore func(string) bool, options ...connect.ClientOption,
+) error {
 	api := connect.NewClient[dynamicpb.Message, dynamicpb.Message](over, fmt.Sprint(endpoint, "/", method.Parent().FullName(), "/", method.Name()),
-		connect.WithResponseInitializer(func(_ connect.Spec, message any) error {
+		connect.WithClientOptions(options...), connect.WithResponseInitializer(func(_ connect.Spec, message any) error {
 			*message.(*dynamicpb.Message) = *dynamicpb.NewMessage(method.Output())
 			return nil
 		}))
 	if !method.IsStreamingServer() {
-		_, err := api.CallUnary(ctx, connect.NewRequest(request))
+		response, err := api.CallUnary(ctx, connect.NewRequest(request))
+		if err == nil {
+			wantsMore(response.Msg.String())
+		}
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := api.CallServerStream(ctx, connect.NewRequest(request))
-	if err == nil && !stream.Receive() {
-		err = stream.Err()
+	if err != nil {
+		return err
 	}
-	return err
+	for stream.Receive() && wantsMore(stream.Msg().String()) {
+	}
+	return stream.Err()
+}
+
+// isShut reports whether a call was refused for lack of access.
+func isShut(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || code == connect.CodeNotFound && strings.Contains(err.Error(), "may see")
 }
 
 func eachMethod(try func(protoreflect.MethodDescriptor)) {
@@ -171,9 +191,7 @@ func TestEveryMethodIsOpenToJustItsCallers(t *testing.T) {
 				err = firstAnswer(t.Context(), callers[caller], c.endpoints[0], method, strings.ReplaceAll(right.request, "JOB", fmt.Sprint(job)))
 				return connect.CodeOf(err) != connect.CodeUnavailable
 			})
-			code := connect.CodeOf(err)
-			shut := code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || code == connect.CodeNotFound && strings.Contains(err.Error(), "may see")
-			if shut == strings.ContainsRune(right.callers, caller) {
+			if isShut(err) == strings.ContainsRune(right.callers, caller) {
 				t.Errorf("%s by %c: %v", method.Name(), caller, err)
 			}
 		}

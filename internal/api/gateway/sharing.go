@@ -189,31 +189,6 @@ func (g *Gateway) stillShared(ctx context.Context, r *reliance) bool {
 	return err == nil
 }
 
-// mayAnswer judges a call's one answer by the sharing that is in force as it leaves.
-func (g *Gateway) mayAnswer(ctx context.Context, answer any) error {
-	r, _ := ctx.Value(relianceKey{}).(*reliance)
-	sent, isSend := answer.(*reprisev1.SendResponse)
-	if r == nil || isSend && len(sent.Replies) == 0 || g.stillShared(ctx, r) {
-		return nil
-	} else if isSend {
-		return afterOffer(errUnshared)
-	}
-	return errUnshared
-}
-
-// judgeAnswers applies mayAnswer to the calls that come alone.
-func (g *Gateway) judgeAnswers(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, req)
-		if err != nil {
-			return nil, err
-		} else if err := g.mayAnswer(ctx, response.Any()); err != nil {
-			return nil, err
-		}
-		return response, nil
-	}
-}
-
 // untilUnshared has send fail at a reply of a job that is no longer shared with the caller, so that no cursor passes it.
 func (g *Gateway) untilUnshared(ctx context.Context, send func(*reprisev1.RepliesResponse) error) func(*reprisev1.RepliesResponse) error {
 	check := func(id uint64) error {

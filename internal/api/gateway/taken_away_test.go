@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"context"
@@ -29,24 +30,33 @@ var routes = map[string]func(*testCluster, *client.Client, *reprisev1.SendReques
 		return connect.CodeOf(err)
 	},
 	"batch": func(c *testCluster, as *client.Client, req *reprisev1.SendRequest) connect.Code {
-		stream := must(reprisev1connect.NewBatchServiceClient(as.BulkHTTP(), c.endpoints[0]).ChangeJobs(c.t.Context(), connect.NewRequest(batchOf(req))))
-		for stream.Receive() {
-			for _, result := range stream.Msg().Results {
-				return connect.Code(result.Code)
-			}
-		}
-		return connect.CodeOf(stream.Err())
+		return c.batchCode(as, batchOf(req))
 	},
 	"pipe": func(c *testCluster, as *client.Client, req *reprisev1.SendRequest) connect.Code {
 		requests, responses := c.openPipe(as)
-		must(protodelim.MarshalTo(requests, batchOf(req)))
-		for got := new(reprisev1.ChangeJobsResponse); protodelim.UnmarshalFrom(responses, got) == nil; {
-			for _, result := range got.Results {
-				return connect.Code(result.Code)
-			}
-		}
-		return connect.CodeUnavailable
+		return pipeCode(requests, responses, batchOf(req), connect.CodeUnavailable)
 	},
+}
+
+// batchCode returns the code of a batch's first result.
+func (c *testCluster) batchCode(as *client.Client, batch *reprisev1.ChangeJobsRequest) connect.Code {
+	stream := must(reprisev1connect.NewBatchServiceClient(as.BulkHTTP(), c.endpoints[0]).ChangeJobs(c.t.Context(), connect.NewRequest(batch)))
+	for stream.Receive() {
+		for _, result := range stream.Msg().Results {
+			return connect.Code(result.Code)
+		}
+	}
+	return connect.CodeOf(stream.Err())
+}
+
+func pipeCode(requests io.Writer, responses *bufio.Reader, batch *reprisev1.ChangeJobsRequest, ifClosed connect.Code) connect.Code {
+	_, err := protodelim.MarshalTo(requests, batch)
+	for got := new(reprisev1.ChangeJobsResponse); err == nil && protodelim.UnmarshalFrom(responses, got) == nil; {
+		for _, result := range got.Results {
+			return connect.Code(result.Code)
+		}
+	}
+	return ifClosed
 }
 
 func batchOf(req *reprisev1.SendRequest) *reprisev1.ChangeJobsRequest {

@@ -30,6 +30,7 @@ from, and *early trials* are the measurements behind it.
 | [judging-progress](judging-progress.md) | Telling a slow worker from a busy job |
 | [zones](zones.md) | One chooser keeps each zone to a minority; problems by cause |
 | [one-admission-rule](one-admission-rule.md) | Windows that learn the cluster's pace, owners' turns, joined repeats and early refusals |
+| [brakes](brakes.md) | Holding back the messages of cells that do not catch up |
 | [shedding-overload](shedding-overload.md) | Rations for parts with a backlog, partly saved requests, and postponed bookings |
 
 ## The journal and the network

@@ -55,7 +55,7 @@ Each of these could be restored, so none has a proof.
 
 | Promise | What holds | Why it stays |
 |---|---|---|
-| No caller or job starves another | Starts and clients' messages are [admitted in turn](one-admission-rule.md). Results and floods between jobs are shed slowly or not at all, and a worker can [run out of address space](bugs/a-worker-ran-out-of-address-space.md). | No small fix is known. Marked: `TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp`, `TestASteepFloodIsNotTakenWhole`. The last part has no marked test. |
+| No caller or job starves another | Starts and clients' messages are [admitted in turn](one-admission-rule.md). Floods between jobs are [braked](brakes.md). Results are shed slowly or not at all, and a worker can [run out of address space](bugs/a-worker-ran-out-of-address-space.md). | No small fix is known. Marked: `TestASteepFloodIsNotTakenWhole`. The last part has no marked test. |
 | A slow leader hands over in half a second | A heavy lane's takes [a second](who-leads.md), in which it may yet share its sending. | New leaders [fell from 28 in 20 s to at most 8 in 30 s](separate-machines.md#the-lead-returned-to-machines-that-could-not-carry-it), but by four changes together. This one was never timed alone, and only separate machines have heavy lanes. |
 | A stream has the replies of all your jobs | Only of those that it wrote to or named, and their services | To miss no reply after a gap, a node would read the log of every job that the user has. That cost was not measured, and [one rule](who-is-heard.md) replaced three. Naming a job gets its replies. |
 | A job that uses no device survives a loss | An array that has begun, a submitted script without a window, and most waiting jobs end. | Their next members or commands may have run, and the grid cannot know that those use no device. They could start set back, as [a job that waits for a booking](restore-keeps-the-calendar.md) does. That is a new replayed rule, and [the last such rule](restore-keeps-the-calendar.md#what-failed) leaked faults in three ways before it was right. |
@@ -65,7 +65,7 @@ Each of these could be restored, so none has a proof.
 
 | Promise | It had become | Verdict |
 |---|---|---|
-| An array inherits its member's fault | Not if it had ended | **Restored** from semantics 7: [three open seeds](bugs/three-open-seeds.md) |
+| An array inherits its member's fault | Not if it had ended | **Restored** from semantics 7: [a late lapse](bugs/a-late-lapse-left-out-those-who-took-the-result.md) |
 | A lane grows under load | Not with a node that was once drained, until `finalize` | **Restored.** That wait went with [the fifth release's protocol](ending-a-protocol.md). So did an agent's power to move a lead. |
 | An error in one call ends no service | Only while the service is small or not busy | **Restored** in large part from semantics 7. [The rest](failed-calls.md) is an open bug. |
 | `reprise cluster` names each problem's cause | It could advise `cluster lost` for a live node | [**Restored**](bugs/advice-names-a-live-node.md) for a node that any other hears. One that is still booting is an open bug. |

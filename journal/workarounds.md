@@ -45,7 +45,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 |---|---|---|
 | After someone leaves, their schedules [charge their project](limits.md#a-leaver-who-never-calls-again) for 30 days, and their other jobs to their ends. | Run `reprise token revoke --user NAME`. | `TestALeaversScheduleStopsWithinAWeek` |
 | An agent's drain or resume that the network holds up can undo a later one. So can a `Share`, a `RevokeToken` for a user or a `ChangeTopology` that names no version. | [Name the version](../docs/api.md#errors-and-retries), as the clients do. | `TestALateCopyOfADrainUndoesNoResume` |
-| A removed node's disk can [yield the cluster's keys](credentials.md), and it can [join again](joining.md) by a token that it did not join with, or any from before `cluster finalize`. Clients never hear that a journal node's key is revoked. Only a person's last logout ends a refresh token. A bucket whose versioning is suspended keeps deleted history unannounced, unless the nodes may ask it. | Revoke the token, and replace the keys. Grant `s3:GetBucketVersioning`. | |
+| A removed node's disk can [yield the cluster's keys](credentials.md), and it can [join again](joining.md) by a token that it did not join with, or any from before `cluster finalize`. Clients never hear that a journal node's key is revoked. Only a person's last logout ends a refresh token. A bucket whose versioning is suspended keeps deleted history unannounced, unless the nodes may ask it. | Revoke the token, and replace the keys. Grant `s3:GetBucketVersioning`. | `TestAMachineThatJoinedBeforeTheSwitchStaysOutOnceItIsRemoved` |
 | A job's readers get [every file that its steps wrote](kept-files.md#who-may-read-them) in its folders, and see the names and hashes of the others that it left on a runner. Logs from before semantics 7 have hashes of the other files in a script's folder. | Write secrets in `/tmp`. | `test_nor_are_the_names_of_those_files` |
 | A runner holds the lines that a notebook's steps or a helper have printed, and does not count them. A rerun of another's script can fill the disk that has the temporary folder. | Revoke that researcher's tokens. | |
 | An error in one call [ends a service](failed-calls.md) that has no supervisor, if it comes in a later step, or in a busy process after very many changes, or changes to large temporary values. | Answer calls in a [supervised process](../docs/programs.md#when-a-process-fails). | `TestACallThatFailsInALaterStepEndsNoService` |
@@ -91,12 +91,11 @@ The rest only delay or refuse work.
 |---|---|
 | Several nearly full services, each with a quarter of `node_memory_mib`, [can take a worker past its memory](bugs/flooded-parts-overfill-a-worker.md) if all are flooded with calls. A tenth too much was seen. | Keep their `memory_mib` under a twelfth of `node_memory_mib`. |
 | At ten times the reference load on separate machines, one lane [can fall seconds behind](where-the-time-goes.md#ten-times-the-load-again), and takes about 15 s to catch up. | Nothing is known to help. Two more lanes did not. |
-| Jobs that send each other more than the cluster can carry [fall ever further behind](bugs/a-flood-outran-a-lanes-return.md). Meanwhile no new epoch is verified. | Cancel those jobs, or add cores. |
+| Jobs that send each other more than the cluster can carry [run in spurts](brakes.md#limits), and the hashes lag by some seconds. Before `cluster finalize`, they fall ever further behind. Replies and telemetry have no brake. | Cancel those jobs, or add cores. |
 | Overload that comes from devices' results or from calls [eases slowly, or not at all](shedding-overload.md#limits), because booked windows are kept. A flood of messages is also accepted in full for its first 1.5 s. | Cancel the jobs, or add cores. |
 | On a machine that is short of cores, a hostile job can [delay other jobs' messages](bugs/a-hostile-job-stalls-routes-on-busy-cores.md) by half a second, where 200 ms is promised. | Leave some cores spare. |
-| Among many researchers who each submit one job at a time, one who has several waiting can get no turn (`TestAnOwnerWithSeveralRequestsGetsTurnsAmongThoseWithOne`). A refusal can take 2 s (`TestASingleRequestThatWillGetNoTurnIsRefusedAtOnce`), and one busy lane can refuse her messages to all. | Wait for each answer before the next request. |
 | A job whose arguments look like a script's with hundreds of thousands of words is slow to show. A hundred reads of it at once took over a minute. | Revoke that researcher's tokens. |
-| A `hold` of a job that rests on over 1,000 others gives up halfway (`TestAHoldOfAStudyIsWholeOrAbsent`). A late retry of messages to thousands of ended jobs is never acknowledged (`TestALateRetryToManyEndedJobsTakesFewRounds`). Cancelling 100,000 windows takes a minute in a quiet cluster (`TestACancellationOfManyWindowsIsQuickInAQuietCluster`). | Repeat the hold. Send smaller requests. |
+| A `hold` of a job that rests on over 16,384 others [can be saved in part](bugs/a-hold-of-a-large-study-gave-up-halfway.md) if a leader fails meanwhile. | Repeat the hold. |
 | A Go session that has written to hundreds of thousands of jobs stalls or ends after a gap in its replies (`TestASessionKeepsNoJobThatItHasForgotten`). | Open a new session now and then. |
 | Submitting a program of about 1 MB can [delay other jobs' messages](promise-check-13.md#the-largest-program-stalls-other-routes) by 0.3 s. | Keep programs small. |
 | At about 9,000 starts a second, a watch of jobs [can fall tens of seconds behind](at-the-limits.md#a-surges-ends-are-reported-late) until the surge ends. | Ask for the jobs that matter by their ids. |

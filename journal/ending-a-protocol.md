@@ -23,6 +23,22 @@ If an operator starts most replicas of the control lane with this release all th
 `rules.Named` raised any version to the oldest that is served, and three callers used it for a version that an old job, agent or runner had stated. With the floor at 6, a rerun would have given a job of semantics 5 a later rule.
 `Named` is now exact, and only `InForce` has the floor. The archiver uses the exact one too: it must not archive by the new rules before the switch is committed.
 
+## How it was checked
+
+Four outside cases had found bugs in the upgrade from 794c98bf. All four were clear on that upgrade just before its protocol went. [Their ports](experiments/ported-switch-cases.patch) to the switch from 6 to 7 are clear, and each shows its bug once [the fixes are taken out](experiments/unfixed-switch.patch).
+
+| Case | Taken out | Then |
+|---|---|---|
+| A lane stalls before the switch | That a committed switch governs what is unverified | The restore lost 908 of 1,082 messages. |
+| A lane stalls just after it | The same | It lost 797 of 962. |
+| A removal after a lane has grown | The saved debt of files | The node was removed without `--accept-loss`. |
+| An agent starts with an empty folder and a late network, in a cluster that 794c98bf founded | The claim of a start that no grid answers | Commands failed. |
+
+Semantics 6 already archives what is unverified, so the first two bugs cannot arise at this switch. Their patch also makes that rule begin with 7.
+
+`TestAnUpgradeRollsForwardAndBackUnderLoad` takes a loaded cluster of 00ee13eb forward, back and forward. The two tests in `test/e2e/unfinalized_test.go` take an unfinalized one through a full stop, and through the refusals, its own `finalize` and a roll with two empty disks.
+Once each, by hand, an archive was written while 794c98bf and 00ee13eb ran side by side, and through their switch. This release replayed and restored both, less their last 4.3 and 2.5 s.
+
 ## What stays
 
 - All stored data of 794c98bf, and the archive's rules for a switch from 5, which a full stop still makes.

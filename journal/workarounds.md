@@ -48,7 +48,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A removed node's disk can [yield the cluster's keys](credentials.md), and it can [join again](joining.md) by a token that it did not join with, or any from before `cluster finalize`. Clients never hear that a journal node's key is revoked. Only a person's last logout ends a refresh token. A bucket whose versioning is suspended keeps deleted history unannounced, unless the nodes may ask it. | Revoke the token, and replace the keys. Grant `s3:GetBucketVersioning`. | `TestAMachineThatJoinedBeforeTheSwitchStaysOutOnceItIsRemoved` |
 | A job's readers get [every file that its steps wrote](kept-files.md#who-may-read-them) in its folders, and see the names and hashes of the others that it left on a runner. Logs from before semantics 7 have hashes of the other files in a script's folder. | Write secrets in `/tmp`. | `test_nor_are_the_names_of_those_files` |
 | A runner holds the lines that a notebook's steps or a helper have printed, and does not count them. A rerun of another's script can fill the disk that has the temporary folder. | Revoke that researcher's tokens. | |
-| An error in one call [ends a service](failed-calls.md) that has no supervisor, if it comes in a later step, or in a busy process after very many changes, or changes to large temporary values. | Answer calls in a [supervised process](../docs/programs.md#when-a-process-fails). | `TestACallThatFailsInALaterStepEndsNoService` |
+| An error in one call [ends a service](failed-calls.md) that has no supervisor, if it comes in a later step, or in a busy process after very many changes. | Answer calls in a [supervised process](../docs/programs.md#when-a-process-fails). | `TestACallThatFailsInALaterStepEndsNoService` |
 
 The rest only delay or refuse work.
 
@@ -112,7 +112,7 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | Without an archive, jobs' files [cannot be deleted](files.md#limits), so a researcher's `files_mib` only fills. About four researchers' files can then make other researchers' scripts fail. | Set `archive`. For one researcher, raise `files_mib`. |
-| A busy service with `--allow` and no supervisor [can take ten times the processor time](bugs/a-bad-call-ended-a-busy-service.md) for calls that make many changes. | Answer calls in a supervised process. |
+| A busy service with `--allow` and no supervisor [is slower](bugs/notes-made-a-sound-service-slow.md) for calls whose writes are scattered over large objects. | Answer calls in a supervised process. |
 | A runner [never stops one script for another](runners.md#second-reading). It does not count file descriptors that are being passed between processes. | Start runners in a cgroup, and cancel a script that hogs one. |
 
 ## Waiting for devices

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -71,19 +70,22 @@ func (g *Gateway) resync(ctx context.Context, stream *jobStream, after uint64) (
 	return m.through, nil
 }
 
-// listMissed reads the grid and the catalog. It sends live jobs under the old epoch if they fill a response.
+// listMissed takes the live jobs from the grid, and searches the catalog for the others. It sends live jobs under the old epoch if they fill a response.
 func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint64) (*missed, error) {
 	m, listed, endBytes := new(missed), map[uint64]bool{}, 0
-	marked, amended := g.markedAfter(ctx, after), g.amendedAfter(ctx, after, &m.through)
+	var (
+		late lateChanges
+		date time.Time
+	)
 	read := func(list func(*journalpb.Query) (*journalpb.Answer, error)) error {
-		for before := uint64(0); ; {
+		for before, more := uint64(0), true; more; {
 			answer, err := list(jobsBefore(before, resyncPage))
-			if err != nil || len(answer.Jobs) == 0 {
+			if err != nil {
 				return err
 			}
 			for _, job := range answer.Jobs {
 				// An end after the new epoch is among the updates that follow.
-				if before = job.Id; listed[job.Id] || final(job) && (job.EndEpoch <= after && !marked(job) && !amended(job) || job.EndEpoch > m.through) {
+				if before = job.Id; listed[job.Id] || final(job) && (job.EndEpoch <= after && !late.mayHaveChanged(job, date) || job.EndEpoch > m.through) {
 					continue
 				}
 				size := proto.Size(job)
@@ -97,7 +99,7 @@ func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint6
 				}
 				m.ends = append(m.ends, end)
 			}
-			if m.liveBytes < responseBytes {
+			if before, more = cmp.Or(answer.NextBefore, before), answer.NextBefore != 0 || len(answer.Jobs) > 0; m.liveBytes < responseBytes {
 				continue
 			}
 			if err := sendJobs(stream, m.live, after, after); err != nil {
@@ -105,32 +107,34 @@ func (g *Gateway) listMissed(ctx context.Context, stream *jobStream, after uint6
 			}
 			m.live, m.liveBytes = nil, 0
 		}
+		return nil
 	}
 	err := read(func(query *journalpb.Query) (_ *journalpb.Answer, err error) {
+		query.GetJobs().LiveOnly = true
 		m.present, err = g.query(ctx, query)
 		m.through = cmp.Or(m.through, m.present.GetEpoch())
 		return m.present, err
 	})
-	if err == nil { // Under load the grid lets go of a job as soon as it has ended.
-		err = read(func(query *journalpb.Query) (*journalpb.Answer, error) { return g.catalog(ctx, query, m.present) })
+	if err != nil {
+		return nil, err
 	}
-	return m, err
+	late, date = g.lateChangesIn(ctx, after, m.through), g.dateOf(ctx, after)
+	where := late.where(date)
+	return m, read(func(query *journalpb.Query) (*journalpb.Answer, error) {
+		query.GetJobs().Where = where
+		return g.catalog(ctx, query, m.present)
+	})
 }
 
-// markedAfter returns a test of whether a job that had ended by an epoch may have been marked as untrusted since then.
-func (g *Gateway) markedAfter(ctx context.Context, epoch uint64) func(*reprisev1.Job) bool {
-	date := sync.OnceValue(func() time.Time {
-		ctx, cancel := context.WithTimeout(ctx, dateWait)
-		defer cancel()
-		times, err := g.history.Times(ctx, model.Epoch(epoch), model.Epoch(epoch))
-		if err != nil || len(times) == 0 {
-			return time.Time{} // A state may be reported twice, but not left out.
-		}
-		return time.Unix(0, int64(times[0]))
-	})
-	return func(job *reprisev1.Job) bool {
-		return job.Mismatch != nil && job.EndedAt.AsTime().Add(changesAfterEnd).After(date())
+// dateOf returns the time of an epoch's seal, or zero if the journal does not tell in time.
+func (g *Gateway) dateOf(ctx context.Context, epoch uint64) time.Time {
+	ctx, cancel := context.WithTimeout(ctx, dateWait)
+	defer cancel()
+	times, err := g.history.Times(ctx, model.Epoch(epoch), model.Epoch(epoch))
+	if err != nil || len(times) == 0 {
+		return time.Time{}
 	}
+	return time.Unix(0, int64(times[0]))
 }
 
 // endedJobs returns the jobs of some ends, and reads those that were not kept from the catalog.

@@ -3,8 +3,9 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -58,27 +59,50 @@ func (g *Gateway) sendAmended(ctx context.Context, stream *jobStream, update *me
 	return nil
 }
 
-// amendedAfter returns a test of whether a job may have been amended after one epoch and through another, which is known by the first test.
-func (g *Gateway) amendedAfter(ctx context.Context, after uint64, through *uint64) func(*reprisev1.Job) bool {
-	journaled := sync.OnceValues(func() (map[uint64]bool, error) {
-		ctx, cancel := context.WithTimeout(ctx, dateWait)
-		defer cancel()
-		ids := map[uint64]bool{}
-		return ids, g.history.Tape(ctx, model.Grid, model.Epoch(after+1), model.Epoch(*through), func(inputs []byte) error {
-			for in := range model.Inputs(inputs) {
-				var control journalpb.Control
-				if in.Kind == model.KindControl && proto.Unmarshal(in.Body, &control) == nil && control.GetAmendment().GetJob() != 0 {
-					ids[control.GetAmendment().Job] = true
-				}
+// lateChanges is what may have changed jobs after their ends, in some epochs.
+type lateChanges struct {
+	amended map[uint64]bool
+	// marks says that some were marked as untrusted.
+	marks bool
+	// unknown says that the journal did not tell in time. A state may be reported twice, but not left out.
+	unknown bool
+}
+
+func (g *Gateway) lateChangesIn(ctx context.Context, after, through uint64) lateChanges {
+	ctx, cancel := context.WithTimeout(ctx, dateWait)
+	defer cancel()
+	late := lateChanges{amended: map[uint64]bool{}}
+	late.unknown = after < through && g.history.Tape(ctx, model.Grid, model.Epoch(after+1), model.Epoch(through), func(inputs []byte) error {
+		for in := range model.Inputs(inputs) {
+			var control journalpb.Control
+			if in.Kind != model.KindControl || proto.Unmarshal(in.Body, &control) != nil {
+				continue
+			} else if id := control.GetAmendment().GetJob(); id != 0 {
+				late.amended[id] = true
 			}
-			return nil
-		})
-	})
-	return func(job *reprisev1.Job) bool {
-		if job.Revision == 0 {
-			return false
+			late.marks = late.marks || len(control.GetDivergence().GetSends()) > 0
 		}
-		ids, err := journaled()
-		return err != nil || ids[job.Id] || ids[job.Parent] // A state may be reported twice, but not left out.
+		return nil
+	}) != nil
+	return late
+}
+
+// mayHaveChanged is for a job that had ended before those epochs, the first of which came after that date.
+func (l lateChanges) mayHaveChanged(job *reprisev1.Job, date time.Time) bool {
+	return job.Revision > 0 && (l.unknown || l.amended[job.Id] || l.amended[job.Parent]) ||
+		job.Mismatch != nil && job.EndedAt.AsTime().Add(changesAfterEnd).After(date)
+}
+
+// where returns a condition that holds for every job that has ended since that date, or has changed late. A member is younger than its parent.
+func (l lateChanges) where(date time.Time) []string {
+	if l.unknown || date.IsZero() {
+		return nil
+	} else if l.marks {
+		date = date.Add(-changesAfterEnd)
 	}
+	where := fmt.Sprintf("ended >= %q", date.UTC().Truncate(time.Microsecond).Format(time.RFC3339Nano))
+	if len(l.amended) > 0 {
+		where += fmt.Sprint(" or id >= ", slices.Min(slices.Collect(maps.Keys(l.amended))))
+	}
+	return []string{where}
 }

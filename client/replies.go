@@ -33,10 +33,8 @@ type inbox struct {
 	seen    map[jobPart]seenReplies
 
 	// state guards the rest. It is free during onReply, which may therefore send.
-	state sync.Mutex
-	// written has the session's jobs, in order, and firstEpochs an epoch before which each had no message. No job ever leaves them.
-	written     []uint64
-	firstEpochs map[uint64]uint64
+	state   sync.Mutex
+	written writtenJobs
 	// address names the session in the jobs' logs.
 	address uint64
 }
@@ -63,9 +61,10 @@ type follower struct {
 	plain    bool
 	endpoint int
 
-	// The present stream began then, with the jobs of written from one index to the other.
-	began            time.Time
-	listFrom, listTo int
+	// The present stream began then, when the session had written to so many jobs. listedAll says that its request had all that can still reply.
+	began     time.Time
+	listedOf  uint64
+	listedAll bool
 	// Through that epoch, it has yet to bring replies from the logs of those jobs.
 	loggedThrough uint64
 	// whole says that it began where the last one ended.
@@ -79,7 +78,7 @@ type follower struct {
 }
 
 func (s *Session) listen(ctx context.Context, onReply func(*reprisev1.Reply)) error {
-	s.replies = &inbox{onReply: onReply, seen: map[jobPart]seenReplies{}, firstEpochs: map[uint64]uint64{}}
+	s.replies = &inbox{onReply: onReply, seen: map[jobPart]seenReplies{}}
 	f := &follower{Session: s, listening: make(chan struct{})}
 	s.tasks.Go(func() {
 		defer f.rest()
@@ -135,12 +134,13 @@ func (f *follower) request() *reprisev1.RepliesRequest {
 	b := f.replies
 	b.state.Lock()
 	defer b.state.Unlock()
-	if f.listFrom, f.listTo = 0, len(b.written); !f.listsAll {
-		f.listFrom = max(0, f.listTo-latestJobs)
+	listed := b.written.jobs
+	if !f.listsAll {
+		listed = listed[max(0, len(listed)-latestJobs):]
 	}
-	f.listsAll = false
+	f.listsAll, f.listedOf, f.listedAll = false, b.written.count, len(listed) == len(b.written.jobs)
 	return &reprisev1.RepliesRequest{
-		Session: f.name, Jobs: f.named, Cursor: f.cursor, Written: b.written[f.listFrom:], AfterEpoch: f.afterEpoch,
+		Session: f.name, Jobs: f.named, Cursor: f.cursor, Written: idsOf(listed), WrittenIsPruned: b.written.pruned(), AfterEpoch: f.afterEpoch,
 		Resume: f.opened, HeartbeatMs: uint32(heartbeat.Milliseconds()), Received: slices.Clone(f.received),
 	}
 }
@@ -189,6 +189,9 @@ func (f *follower) take(response *reprisev1.RepliesResponse) error {
 	} else if f.cursor == nil {
 		f.afterEpoch = max(f.afterEpoch, response.ThroughEpoch)
 	}
+	if f.cursor != nil {
+		f.pruneIfDue(response.ThroughEpoch)
+	}
 	if f.stayThrough = cmp.Or(f.stayThrough, response.LoggedThroughEpoch, response.ThroughEpoch); f.unfollow == nil && response.ThroughEpoch > f.stayThrough {
 		f.unfollow = context.AfterFunc(f.preference, f.leave)
 	}
@@ -213,17 +216,14 @@ func (f *follower) hasUnlisted(epoch uint64) bool {
 	b := f.replies
 	b.state.Lock()
 	defer b.state.Unlock()
-	return f.listFrom > 0 || slices.ContainsFunc(b.written[f.listTo:], func(job uint64) bool { return b.firstEpochs[job] <= epoch })
+	return !f.listedAll || slices.ContainsFunc(b.written.since(f.listedOf), func(job writtenJob) bool { return job.firstEpoch <= epoch })
 }
 
 // write notes that a job may reply from an epoch on, and reports whether it is a new one.
 func (b *inbox) write(job, epoch uint64) (first bool) {
 	b.state.Lock()
 	defer b.state.Unlock()
-	if first = b.firstEpochs[job] == 0; first {
-		b.written, b.firstEpochs[job] = append(b.written, job), epoch
-	}
-	return first
+	return b.written.add(job, epoch)
 }
 
 func (s *Session) pass(replies []*reprisev1.Reply) {

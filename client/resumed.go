@@ -89,7 +89,6 @@ func (s *Session) readEarlier(ids ...uint64) {
 // readReplies yields from the logs what the session hears of some jobs and their services, through an epoch,
 // or with 0, through the one that is open. It may repeat some.
 func (s *Session) readReplies(ctx context.Context, jobs []*reprisev1.ReadRepliesRequest_Job, through uint64, yield func(*reprisev1.Reply)) error {
-	const jobsPerRead = 1024
 	for some := range slices.Chunk(jobs, jobsPerRead) {
 		var read uint64
 		rest := func() *reprisev1.ReadRepliesRequest {

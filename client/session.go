@@ -241,7 +241,7 @@ func (s *Session) post(m queuedMessage, waits bool) error {
 }
 
 // Forget frees what the session needs to write to a job. Never post to that job afterwards.
-// The session still hears the job and its services, and loses none of their replies, for which it keeps a few numbers.
+// The session still hears the job and its services, and loses none of their replies, for which it keeps a few numbers until the job has ended.
 func (s *Session) Forget(job uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

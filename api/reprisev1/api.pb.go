@@ -1566,9 +1566,12 @@ type RepliesRequest struct {
 	// was an earlier release's (journal/bugs/a-session-lost-replies-across-an-upgrade.md).
 	Resume bool `protobuf:"varint,9,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Replies past the cursor that have already come. A cursor moves by whole epochs, so without these, streams that keep breaking may only repeat themselves.
-	Received      []*ReceivedReply `protobuf:"bytes,10,rep,name=received,proto3" json:"received,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Received []*ReceivedReply `protobuf:"bytes,10,rep,name=received,proto3" json:"received,omitempty"`
+	// written leaves out jobs that ReadReplies has called spent. It is off, since a whole list shortens the search for the callers of
+	// a service: set it once you have dropped any (journal/bugs/a-long-session-could-not-get-over-a-gap.md).
+	WrittenIsPruned bool `protobuf:"varint,11,opt,name=written_is_pruned,json=writtenIsPruned,proto3" json:"written_is_pruned,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RepliesRequest) Reset() {
@@ -1664,6 +1667,13 @@ func (x *RepliesRequest) GetReceived() []*ReceivedReply {
 	return nil
 }
 
+func (x *RepliesRequest) GetWrittenIsPruned() bool {
+	if x != nil {
+		return x.WrittenIsPruned
+	}
+	return false
+}
+
 // A reply that need not be sent again, like all earlier ones from its part to its address.
 type ReceivedReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1742,7 +1752,10 @@ type ReadRepliesRequest struct {
 	ThroughEpoch uint64 `protobuf:"varint,3,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"`
 	// In place of that epoch, the one that is open now, by a majority's word. It covers all that an open Replies stream may have missed.
 	// It is off, since the stream then waits for that epoch to be verified (journal/bugs/a-recovery-of-replies-stopped-short.md).
-	ThroughNow    bool `protobuf:"varint,4,opt,name=through_now,json=throughNow,proto3" json:"through_now,omitempty"`
+	ThroughNow bool `protobuf:"varint,4,opt,name=through_now,json=throughNow,proto3" json:"through_now,omitempty"`
+	// Read no log, and answer with spent. It is off, as most callers want replies: set it to shorten a long session's list of
+	// written jobs (journal/bugs/a-long-session-could-not-get-over-a-gap.md).
+	FindSpent     bool `protobuf:"varint,5,opt,name=find_spent,json=findSpent,proto3" json:"find_spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1818,13 @@ func (x *ReadRepliesRequest) GetThroughNow() bool {
 	return false
 }
 
+func (x *ReadRepliesRequest) GetFindSpent() bool {
+	if x != nil {
+		return x.FindSpent
+	}
+	return false
+}
+
 // The first response of Replies has no replies, and says that the session is listening.
 type RepliesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1817,8 +1837,10 @@ type RepliesResponse struct {
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// In the first response of Replies, unless 0: some replies through this epoch come from the logs, and so only from the jobs that the request lists.
 	LoggedThroughEpoch uint64 `protobuf:"varint,6,opt,name=logged_through_epoch,json=loggedThroughEpoch,proto3" json:"logged_through_epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With find_spent: the jobs that a session need no longer list once its cursor is through their after_epoch, if it lists the others.
+	Spent         []uint64 `protobuf:"varint,7,rep,packed,name=spent,proto3" json:"spent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepliesResponse) Reset() {
@@ -1884,6 +1906,13 @@ func (x *RepliesResponse) GetLoggedThroughEpoch() uint64 {
 		return x.LoggedThroughEpoch
 	}
 	return 0
+}
+
+func (x *RepliesResponse) GetSpent() []uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
 }
 
 type LogsRequest struct {
@@ -5348,7 +5377,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03tag\x18\x05 \x01(\x03R\x03tag\x12-\n" +
-	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayloadJ\x04\b\a\x10\b\"\xb0\x02\n" +
+	"\apayload\x18\x06 \x01(\v2\x13.reprise.v1.PayloadR\apayloadJ\x04\b\a\x10\b\"\xdc\x02\n" +
 	"\x0eRepliesRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\x12\x16\n" +
@@ -5360,28 +5389,32 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0eother_sessions\x18\b \x03(\tR\rotherSessions\x12\x16\n" +
 	"\x06resume\x18\t \x01(\bR\x06resume\x125\n" +
 	"\breceived\x18\n" +
-	" \x03(\v2\x19.reprise.v1.ReceivedReplyR\breceivedJ\x04\b\x02\x10\x03\"g\n" +
+	" \x03(\v2\x19.reprise.v1.ReceivedReplyR\breceived\x12*\n" +
+	"\x11written_is_pruned\x18\v \x01(\bR\x0fwrittenIsPrunedJ\x04\b\x02\x10\x03\"g\n" +
 	"\rReceivedReply\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x04R\x06number\"\xe6\x01\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\"\x85\x02\n" +
 	"\x12ReadRepliesRequest\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\tR\bsessions\x126\n" +
 	"\x04jobs\x18\x02 \x03(\v2\".reprise.v1.ReadRepliesRequest.JobR\x04jobs\x12#\n" +
 	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x12\x1f\n" +
 	"\vthrough_now\x18\x04 \x01(\bR\n" +
-	"throughNow\x1a6\n" +
+	"throughNow\x12\x1d\n" +
+	"\n" +
+	"find_spent\x18\x05 \x01(\bR\tfindSpent\x1a6\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vafter_epoch\x18\x02 \x01(\x04R\n" +
-	"afterEpoch\"\xcd\x01\n" +
+	"afterEpoch\"\xe3\x01\n" +
 	"\x0fRepliesResponse\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.reprise.v1.ReplyR\areplies\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\x06R\aaddress\x12#\n" +
 	"\rthrough_epoch\x18\x03 \x01(\x04R\fthroughEpoch\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
-	"\x14logged_through_epoch\x18\x06 \x01(\x04R\x12loggedThroughEpochJ\x04\b\x04\x10\x05\"\xae\x01\n" +
+	"\x14logged_through_epoch\x18\x06 \x01(\x04R\x12loggedThroughEpoch\x12\x14\n" +
+	"\x05spent\x18\a \x03(\x04R\x05spentJ\x04\b\x04\x10\x05\"\xae\x01\n" +
 	"\vLogsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
 	"\n" +

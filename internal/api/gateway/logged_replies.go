@@ -33,6 +33,13 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 	if err = cmp.Or(err, firstInvalid(atMost("the number of jobs", len(req.Jobs), maxNames))); err != nil {
 		return err
 	}
+	if req.FindSpent {
+		spent, err := g.findSpent(ctx, req.Jobs)
+		if err != nil {
+			return err
+		}
+		return stream.Send(&reprisev1.RepliesResponse{Spent: spent})
+	}
 	reading := &replyReading{g: g, through: req.ThroughEpoch, send: g.untilUnshared(ctx, stream.Send)}
 	if req.ThroughNow {
 		now, err := g.query(ctx, &journalpb.Query{})
@@ -46,7 +53,7 @@ func (g *Gateway) ReadReplies(ctx context.Context, r *connect.Request[reprisev1.
 
 // fillGaps reads the replies that a stream is owed, and that the tail lacks. Each response says through which epoch it has read.
 func (g *Gateway) fillGaps(ctx context.Context, req *reprisev1.RepliesRequest, addresses []uint64, gaps map[model.LaneID]tail.Gap, found chan<- *reprisev1.RepliesResponse) error {
-	reading, after := &replyReading{g: g, gaps: gaps}, uint64(math.MaxUint64)
+	reading, after := &replyReading{g: g, gaps: gaps, pruned: req.WrittenIsPruned}, uint64(math.MaxUint64)
 	for lane, gap := range gaps {
 		after, reading.through = min(after, uint64(gap.After)), max(reading.through, uint64(gap.Through))
 		// While the gap's last epoch is open, a job that is not listed may yet be asked in it.
@@ -118,7 +125,7 @@ func (r *replyReading) wants(cell model.CellID, after, through model.Epoch) bool
 }
 
 func (r *replyReading) needs(log *replyLog) bool {
-	if log.job.refused || log.job.end != 0 && log.through >= log.job.end || r.through != 0 && log.through >= r.through {
+	if log.job.endedBy(log.through) || r.through != 0 && log.through >= r.through {
 		return false
 	}
 	for part := range log.job.parts {
@@ -137,7 +144,9 @@ type replyReading struct {
 	through  uint64
 	// gaps, if set, has the only lanes and epochs that are wanted.
 	gaps map[model.LaneID]tail.Gap
-	logs []*replyLog
+	// pruned says that a service's caller may be none of the listed jobs.
+	pruned bool
+	logs   []*replyLog
 
 	// mu guards send, said, and how far each log has been read.
 	mu   sync.Mutex
@@ -186,24 +195,22 @@ func (r *replyReading) findLogs(ctx context.Context, jobs []*reprisev1.ReadRepli
 		}
 		return nil
 	}
-	ids := make([]uint64, len(jobs))
-	for i, job := range jobs {
-		ids[i] = job.Id
-	}
-	visible, err := r.g.outlines(ctx, ids, func(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound })
+	visible, err := r.g.visibleAmong(ctx, jobs)
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		if visible[i] == nil { // The stream is to end at its first reply.
-			visible[i], err = r.g.writtenUnshared(ctx, r.sessions, ids[i])
+			visible[i], err = r.g.writtenUnshared(ctx, r.sessions, jobs[i].Id)
 		}
 		if visible[i] != nil {
-			visible[i], err = r.awaitStart(ctx, ids[i], visible[i])
+			visible[i], err = r.awaitStart(ctx, jobs[i].Id, visible[i])
 		}
 		if visible[i] != nil {
-			r.hearing.named[ids[i]], err = true, add(ids[i], visible[i], jobs[i].AfterEpoch, 0)
+			r.hearing.named[jobs[i].Id], err = true, add(jobs[i].Id, visible[i], jobs[i].AfterEpoch, 0)
 		}
 	}
 	if err != nil {
 		return err
+	} else if r.pruned {
+		r.hearing.linked = nil
 	}
 	r.logs = slices.DeleteFunc(r.logs, func(log *replyLog) bool { return !r.needs(log) })
 	if len(r.logs) == 0 {
@@ -319,8 +326,10 @@ func (r *replyReading) respond(response *reprisev1.RepliesResponse, log *replyLo
 	defer r.mu.Unlock()
 	log.through = max(log.through, through)
 	response.ThroughEpoch = log.through
-	for _, other := range r.logs {
-		response.ThroughEpoch = min(response.ThroughEpoch, other.through)
+	for _, other := range slices.Backward(r.logs) { // The last are read last, so one of those mostly ends this at once.
+		if response.ThroughEpoch = min(response.ThroughEpoch, other.through); response.ThroughEpoch <= r.said {
+			break
+		}
 	}
 	if len(response.Replies) == 0 && response.ThroughEpoch <= r.said {
 		return nil

@@ -39,16 +39,18 @@ func (g *Gateway) WatchJobs(ctx context.Context, r *connect.Request[reprisev1.Wa
 	if err := stream.Send(&reprisev1.WatchJobsResponse{Epoch: epoch}); err != nil {
 		return err
 	}
-	// A stream that was cut may have told states of up to now, ahead of the epoch that it named.
-	for ; epoch < now.Epoch && g.uplink.Jobs.Epoch() < now.Epoch; history.Sleep(ctx, epochPoll) {
-		if err := cmp.Or(ctx.Err(), g.uplink.Jobs.Stalled()); err != nil {
-			return err
-		}
-	}
 	for {
+		// A stream that was cut, or a list of what was missed, may have told states of up to now, ahead of the epoch that it named.
+		for ; epoch < now.Epoch && g.uplink.Jobs.Epoch() < now.Epoch; history.Sleep(ctx, epochPoll) {
+			if err := cmp.Or(ctx.Err(), g.uplink.Jobs.Stalled()); err != nil {
+				return err
+			}
+		}
 		updates, whole, more := g.uplink.Jobs.After(epoch)
 		if !whole {
 			if epoch, err = g.resync(ctx, stream, epoch); err != nil {
+				return err
+			} else if now, err = g.query(ctx, &journalpb.Query{}); err != nil {
 				return err
 			}
 			continue

@@ -42,11 +42,17 @@ func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareR
 	if len(r.Msg.With) == 0 {
 		return nil, invalid("with is empty; name the researchers to share the job with")
 	}
-	amended, err := g.amend(ctx, &reprisev1.AmendJobRequest{Job: r.Msg.Job, SharedWith: r.Msg.With, Revision: r.Msg.Revision})
-	if amended.GetStale() {
-		return nil, refuse(connect.CodeFailedPrecondition, "job %d is at revision %d, and was not shared; see what is set now, and ask again if need be", r.Msg.Job, amended.Job.Revision)
+	change := &reprisev1.AmendJobRequest{Job: r.Msg.Job, SharedWith: r.Msg.With, Revision: r.Msg.Revision}
+	amended, err := g.amend(ctx, change)
+	if amended.GetStale() && !lastCoveredBy(amended.Job, change) {
+		return nil, refuse(connect.CodeFailedPrecondition, "job %d is at revision %d, so this request changes nothing now; see what is set now, and ask again if need be", r.Msg.Job, amended.Job.Revision)
 	}
 	return respond(&reprisev1.ShareResponse{Job: amended.GetJob()}, err)
+}
+
+// lastCoveredBy reports whether a job's latest amendment is the one that a change, which names a revision, has made to it and its members.
+func lastCoveredBy(job *reprisev1.Job, change *reprisev1.AmendJobRequest) bool {
+	return job.Revision == change.GetRevision()+1 && job.CoverHash != 0 && job.CoverHash == grid.CoverHash(amendmentOf(job, change)) && shows(job, change)
 }
 
 // AmendJob changes a job's tags, its hold, or whom it is shared with.
@@ -82,6 +88,8 @@ type amending struct {
 	job *reprisev1.Job
 	// next is nil once the change stands, and saved is the last that was tried.
 	next, saved *journalpb.Amendment
+	// passed says that the job has left the revision that the caller has named, and that the change is not whole.
+	passed bool
 	// controllers had control before the change.
 	controllers []string
 }
@@ -101,7 +109,7 @@ func (g *Gateway) look(ctx context.Context, a *amending, job *reprisev1.Job) err
 	if a.next = next; next == nil && saved == nil {
 		a.controllers = a.req.ReadableBy // Any of them may have been one.
 	}
-	if next == nil || a.stale() {
+	if a.passed = next != nil && !a.isAt(job); next == nil || a.passed {
 		return nil
 	} else if job.Revision < saved.GetRevision() {
 		return refuse(connect.CodeFailedPrecondition, "job %d was not changed, as the jobs and windows of %s fill their share of the grid's memory", job.Id, job.Owner)
@@ -121,9 +129,8 @@ func (a *amending) note(job *reprisev1.Job) {
 // stands reports whether the job has been seen with the change.
 func (a *amending) stands() bool { return a.job != nil && a.next == nil }
 
-// stale reports whether the job lacks the change, and is not at the revision that the caller has named.
-func (a *amending) stale() bool {
-	return a.next != nil && a.req.Revision != nil && *a.req.Revision != a.job.Revision
+func (a *amending) isAt(job *reprisev1.Job) bool {
+	return a.req.Revision == nil || *a.req.Revision == job.Revision
 }
 
 func (g *Gateway) mayAmend(ctx context.Context, job *reprisev1.Job, req *reprisev1.AmendJobRequest) error {

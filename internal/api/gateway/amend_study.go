@@ -19,6 +19,7 @@ import (
 
 // A change to a job goes on to its owner's jobs behind it. All their amendments are worked out first, and then go in one offer, which a leader takes whole.
 // The job itself comes last, so it never shows a change that an offer which was cut short has left out elsewhere.
+// If the caller names a revision, the others change only along with an amendment from that one. So a repeat cannot bring back what has been undone.
 
 // One offer counts as up to studyChanges changes, and has about up to studyBytes. More would hold up an epoch.
 const studyChanges, studyBytes = 1 << 14, 4 << 20
@@ -35,12 +36,18 @@ func (g *Gateway) amendStudy(ctx context.Context, last *amending) (*reprisev1.Am
 	}
 	for goesOn && err == nil {
 		lacking := slices.DeleteFunc(slices.Clone(earlier), func(a *amending) bool { return a.next == nil })
-		if len(lacking) > 0 { // A request that has hung must not bring back what has been undone since.
+		if len(lacking) > 0 { // An attempt that has overtaken this one may have ended while they were read.
 			job, goesOn, err = g.lookAtLast(ctx, last)
+		}
+		if err == nil && len(lacking) > 0 && last.stands() && last.req.Revision != nil {
+			if last.passed = !last.isAt(job); !last.passed {
+				last.next = amendmentOf(job, last.req)
+			}
+			goesOn = !last.passed
 		}
 		if !goesOn || len(lacking) == 0 && last.stands() {
 			break
-		} else if !last.stands() && last.req.Revision == nil && job.Revision > 0 {
+		} else if last.req.Revision == nil && slices.ContainsFunc(append(lacking, last), func(a *amending) bool { return a.next.GetRevision() > 1 }) {
 			err = g.pauses.refuseHeldUp(ctx)
 		}
 		if err == nil {
@@ -64,7 +71,7 @@ func (g *Gateway) amendStudy(ctx context.Context, last *amending) (*reprisev1.Am
 	if job, err = g.withArgs(ctx, job, err); err != nil {
 		return nil, err
 	}
-	return &reprisev1.AmendJobResponse{Job: job, Stale: last.stale()}, nil
+	return &reprisev1.AmendJobResponse{Job: job, Stale: last.passed}, nil
 }
 
 // holdEarlier follows the submission of a job that is on hold from the start.
@@ -84,7 +91,7 @@ func (g *Gateway) lookAtLast(ctx context.Context, last *amending) (_ *reprisev1.
 		return job, shows(job, last.req), nil
 	}
 	err = g.look(ctx, last, job)
-	return job, err == nil && !last.stale(), err
+	return job, err == nil && !last.passed, err
 }
 
 // findEarlier returns the jobs behind one, oldest first.

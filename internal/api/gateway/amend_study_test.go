@@ -3,9 +3,11 @@ package gateway
 import (
 	"testing"
 
+	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
@@ -35,5 +37,49 @@ func TestAHoldOfAStudyIsWholeOrAbsent(t *testing.T) {
 		if held != test.held || (err == nil) != (held > 0) {
 			t.Errorf("with %d changes allowed, %d of the study's %d jobs are on hold, and the answer is %v", test.allowed, held, len(study), err)
 		}
+	}
+}
+
+// failedArray returns an array whose only item has failed.
+func failedArray(t *testing.T, api *client.Client) uint64 {
+	array := &reprisev1.SubmitRequest{Source: "def main(args):\n    fail('no')\n", ItemsJson: "[{}]", Spec: &reprisev1.JobSpec{Array: &reprisev1.Array{}}}
+	return must(api.Wait(t.Context(), must(api.Submit(t.Context(), array)).Id)).Id
+}
+
+func TestARepeatedShareOfAnArraySucceedsUntilItIsUndone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	share := &reprisev1.ShareRequest{Job: failedArray(t, c.operator), With: []string{"bob"}, Revision: new(uint64(0))}
+	call(t, c.operator, client.API.Share, share)
+	call(t, c.operator, client.API.Share, share)
+	call(t, c.operator, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: share.Job, Unshare: share.With})
+	refused(t, connect.CodeFailedPrecondition, c.operator, client.API.Share, share)
+}
+
+func TestARepeatedHoldLeavesAReleasedSourceAlone(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	source := submit(t, c.operator, echoProgram).Id
+	dependent := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{After: []uint64{source}}})).Id
+	// In the second round the dependent is on hold already.
+	for round := range 2 {
+		hold := &reprisev1.AmendJobRequest{Job: dependent, Hold: new(true), Revision: new(must(c.operator.Job(ctx, dependent)).Revision)}
+		for _, want := range []bool{true, false} {
+			if call(t, c.operator, client.API.AmendJob, hold); must(c.operator.Job(ctx, source)).Spec.Hold != want {
+				t.Errorf("in round %d, the source's hold is not %v", round, want)
+			}
+			call(t, c.operator, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: source, Hold: new(false)})
+		}
+	}
+}
+
+func TestARepeatedRetryGetsItsArrayAfterTheOldOneHasChanged(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	retry := &reprisev1.RetryArrayRequest{Job: failedArray(t, c.operator), RequestId: "again"}
+	first := call(t, c.operator, client.API.RetryArray, retry).Job
+	call(t, c.operator, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: retry.Job, Tags: map[string]string{"paper": "fig3"}, Hold: new(true)})
+	if again := call(t, c.operator, client.API.RetryArray, retry).Job; again.Id != first.Id {
+		t.Errorf("it gets job %d, and had %d", again.Id, first.Id)
 	}
 }

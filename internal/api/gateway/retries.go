@@ -162,14 +162,14 @@ func differingField(submit *journalpb.Submit, job *reprisev1.Job, compiledUnder 
 	}
 	asked := specUnder(compiledUnder, plainSpec(submit.Spec))
 	has := specUnder(compiledUnder, plainSpec(job.Spec))
-	if asked.Project == "" || asked.Project == submit.Owner || asked.Project == job.AskedProject || asked.Continues != 0 {
+	if asked.Project == "" || asked.Project == submit.Owner || asked.Project == job.AskedProject || asked.Continues != 0 || asked.GetArray().GetRetryOf() != 0 {
 		asked.Project = has.Project
 	}
 	if len(asked.After) > 0 && study.Extends(job.Spec.ArgsJson, submit.Spec.ArgsJson) {
 		asked.ArgsJson = has.ArgsJson
 	}
-	// A continuation asks for the tags that the first job has by now.
-	if asked.Continues != 0 || grid.AskedHash(job) == grid.AskedHash(&reprisev1.Job{Spec: asked}) {
+	// A continuation, or an array's retry, asks for the tags that the first job has by now.
+	if asked.Continues != 0 || asked.GetArray().GetRetryOf() != 0 || grid.AskedHash(job) == grid.AskedHash(&reprisev1.Job{Spec: asked}) {
 		asked.Tags, asked.SharedWith, asked.ReadableBy, asked.Hold = has.Tags, has.SharedWith, has.ReadableBy, has.Hold
 	} else if !slices.ContainsFunc(asked.SharedWith, func(name string) bool { return !slices.Contains(has.SharedWith, name) }) {
 		asked.SharedWith = has.SharedWith

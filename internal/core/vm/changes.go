@@ -182,20 +182,28 @@ func (m *Machine) isNoted(array Value) bool {
 	return len(s.notes) > 0 && s.notes[len(s.notes)-1].object == array || slices.Contains(s.Thread.stack, array)
 }
 
-// weighNotes continues a census, but adds only to its fuel. A program is not to run out of memory for what it has let go.
-func (m *Machine) weighNotes(c *Census) {
-	live := c.bytes
-	c.thread(&m.noting.Thread)
-	c.Value(m.noting.Beside)
-	for _, n := range m.noting.notes {
-		c.Value(n.old)
+// weighNotes continues a count, and returns what only the notes keep alive. That is not added to it, as a program
+// is not to run out of memory for what it has let go. Unless the count is an observer's, the notes are thinned, or given up.
+func (m *Machine) weighNotes(c *Census, observed bool) (pinned int64) {
+	s, live := m.noting, c.bytes
+	if s == nil {
+		return 0
 	}
-	// What nothing else reaches was made by the step, and need not be taken back.
-	m.noting.notes = slices.DeleteFunc(m.noting.notes, func(n note) bool { return !c.hasMet(n.object) })
-	if c.bytes-live > m.limit/pinnedOf {
+	c.thread(&s.Thread)
+	c.Value(s.Beside)
+	for _, n := range s.notes {
+		if c.Value(n.old); observed {
+			c.Value(n.object)
+		}
+	}
+	if pinned, c.bytes = c.bytes-live, live; !observed && pinned > m.limit/pinnedOf {
 		m.giveUpNotes()
+		return 0
+	} else if !observed {
+		// What nothing else reaches was made by the step, and need not be taken back.
+		s.notes = slices.DeleteFunc(s.notes, func(n note) bool { return !c.hasMet(n.object) })
 	}
-	c.bytes = live
+	return pinned + int64(len(s.notes))*noteBytes
 }
 
 // Rewind reports whether a snapshot can take its thread's place. If so, that thread must not run again.

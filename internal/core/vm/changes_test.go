@@ -39,9 +39,9 @@ func saveThread(m *Machine, t *Thread) []byte {
 	return e.Finish()
 }
 
-// stepNoted runs a step in pieces, between which it may restore the machine with its snapshot.
+// stepNoted runs a step in growing pieces, between which it may restore the machine with its snapshot.
 func stepNoted(t *testing.T, r *runner, s *Snapshot, restores bool) *Snapshot {
-	for r.step(300) && r.thread.Status() != Blocked {
+	for piece := int64(300); r.step(piece) && r.thread.Status() != Blocked; piece += piece / 4 {
 		if !restores {
 			continue
 		}
@@ -133,5 +133,21 @@ func TestFrequentChangesOfSmallObjectsCostLittleMoreWhenTheyAreNoted(t *testing.
 		if fuel[0] < 20000 || fuel[1] > fuel[0]*5/4 {
 			t.Errorf("%s takes %d fuel, and %d if noted", change, fuel[0], fuel[1])
 		}
+	}
+}
+
+func TestNoCountOverlooksWhatTheNotesKeepAlive(t *testing.T) {
+	const scratchBytes = 100 * 8 * 10_000
+	r, s := newRunner(t, mustCompile(t, "def main():\n  wait()\n  for i in range(100): ints(10000)[0] = 1\n  wait()"), 0), new(Snapshot)
+	for r.thread.Status() != Blocked {
+		r.step(testBudget)
+	}
+	r.m.NoteChanges(s, r.thread, None)
+	r.step(testBudget)
+	if r.m.Weigh(); r.m.Footprint() < scratchBytes || len(s.notes) != 100 {
+		t.Errorf("an observer finds %d bytes, and leaves %d notes", r.m.Footprint(), len(s.notes))
+	}
+	if r.m.Recount(); r.m.Footprint() > scratchBytes/10 || len(s.notes) > 1 || !r.m.Rewind(s) {
+		t.Errorf("a recount finds %d bytes, and leaves %d notes", r.m.Footprint(), len(s.notes))
 	}
 }

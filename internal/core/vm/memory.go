@@ -88,10 +88,8 @@ func (m *Machine) count() *Census {
 
 func (m *Machine) takeCensus() {
 	c := m.count()
-	if m.noting != nil {
-		m.weighNotes(c)
-	}
-	m.used, m.garbage = c.bytes, 0
+	pinned := m.weighNotes(c, false)
+	m.used, m.garbage = c.bytes, -pinned
 	m.fuel += c.fuel
 	m.opStart += c.fuel // the operation that happened to trigger it is not to blame
 	if most := m.limit + min(c.excused, maxExcusedLimits*m.limit); m.used > most {

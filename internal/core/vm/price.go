@@ -92,7 +92,8 @@ func jsonStringLength(text []byte) int {
 // Recount takes the garbage out of Memory, and returns the fuel that this would cost. Unlike a census, it ends no program.
 func (m *Machine) Recount() (fuel int64) {
 	c := m.count()
+	pinned := m.weighNotes(c, false)
 	m.used = min(m.used, c.bytes)
-	m.garbage = m.used - c.bytes
+	m.garbage = m.used - c.bytes - pinned
 	return c.fuel
 }

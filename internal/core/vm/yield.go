@@ -53,6 +53,7 @@ func (m *Machine) Note(bytes int64) { m.garbage -= bytes }
 // would cost. It is for observers, and must not be called during a save.
 func (m *Machine) Weigh() (fuel int64) {
 	c := m.count()
-	m.garbage = m.used - c.bytes
+	pinned := m.weighNotes(c, true)
+	m.garbage = m.used - c.bytes - pinned
 	return c.fuel
 }

@@ -42,3 +42,7 @@ It shared the machine with testers, the cases and 5,000 seeds, at a load average
 | `test_a_script_survives_a_fault_at_any_moment`, one trial of 200 | The script took 69 s, and so outlasted its turn of 60 s. The turn's end cut off one command, and the session tried it again, as the manual says. The job's log has that one retry, and the device's record that one repeat. The test allows none, and is unchanged. It can recur only if a trial takes a minute. |
 
 ## 508e5f82: passed, in 19 minutes
+
+## d04e8989: passed twice, in 17 and 19 minutes
+
+The second run was on another machine. That makes three passes in a row.

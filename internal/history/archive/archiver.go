@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
@@ -82,6 +83,8 @@ type Archiver struct {
 	rolling rolling
 	ripe    ripening
 	turns   turns
+	// wrote is the SHA-256 of the last object that this replica has written.
+	wrote []byte
 	// expired counts the segments that are known to have been deleted on purpose.
 	expired uint64
 
@@ -238,19 +241,6 @@ func unlessBehind(err error) error {
 	return err
 }
 
-// checkUnexpired comes before a segment is written, since a replica that has been down may still hold one that has since been deleted.
-func (a *Archiver) checkUnexpired(ctx context.Context, number uint64) error {
-	list := a.Archive.ownHoles
-	if number < a.Archive.inherited(a.Index.Lane) {
-		list = a.Archive.Holes
-	}
-	holes, err := list(ctx, a.Index.Lane)
-	if a.expired = max(a.expired, holes.Skip(0)); err == nil && holes.At(number) != nil {
-		return index.Gone(holes.At(number))
-	}
-	return err
-}
-
 // followAncestors gives up the inherited segments that another cluster has deleted, and reports whether there were any.
 func (a *Archiver) followAncestors(ctx context.Context) bool {
 	first := a.Index.First()
@@ -331,27 +321,41 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := a.checkOwner(ctx); err != nil {
+	// The replica that is first in turn, and has written the last segment, expects to write this one too.
+	var found error
+	confirm := func() { found = a.Archive.confirm(ctx, segment) }
+	if number > 0 && a.turns.uploaded == number && len(a.before()) == 0 {
+		began, books := time.Now(), (*ledger.Ledger)(nil)
+		if a.Archive.atOnce(confirm, func() { books, err = a.prepare(ctx, segment, head) }); err == nil && errors.Is(found, ErrMissing) {
+			return a.noteUpload(number, began, a.write(store.Metered(ctx, &a.worked), segment, head, books, found))
+		} else if err != nil && found != nil {
+			return err
+		}
+	}
+	if checkOwner := func() { err = a.checkOwner(ctx) }; a.standing.Named && !a.standing.Unbegun {
+		a.Archive.atOnce(checkOwner, confirm)
+	} else if checkOwner(); err == nil {
+		// A folder that has held segments and is gone is more likely unmounted than new.
+		if number == 0 && a.Cluster == nil {
+			err = a.Archive.store.Make(ctx)
+		}
+		confirm()
+	}
+	if err != nil {
 		return err
 	}
-	// A folder that has held segments and is gone is more likely unmounted than new.
-	if number == 0 && a.Cluster == nil {
-		if err := a.Archive.store.Make(ctx); err != nil {
-			return err
-		}
-	}
-	for closed, waiting := closedAt(segment), time.Now(); ; history.Sleep(ctx, 2*pollEvery) {
-		if err = a.Archive.confirm(ctx, segment); !errors.Is(err, ErrMissing) && !errors.Is(err, errDamaged) {
-			return err
-		}
+	for closed, waiting := closedAt(segment), time.Now(); isAmiss(found); confirm() {
 		if a.metEnd.Store(true); a.hasTurn(ctx, number, closed, waiting) || ctx.Err() != nil {
-			break
+			return a.noteUpload(number, time.Now(), a.upload(store.Metered(ctx, &a.worked), segment, head, found))
 		}
+		history.Sleep(ctx, 2*pollEvery)
 	}
-	began := time.Now()
-	if err := a.upload(store.Metered(ctx, &a.worked), segment, head, err); err != nil {
-		return err
+	return found
+}
+
+func (a *Archiver) noteUpload(number uint64, began time.Time, err error) error {
+	if err == nil {
+		a.turns.uploaded, a.turns.took = number+1, time.Since(began)
 	}
-	a.turns.uploaded, a.turns.took = number+1, time.Since(began)
-	return a.Archive.confirm(ctx, segment)
+	return err
 }

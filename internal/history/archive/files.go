@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
@@ -88,6 +89,17 @@ func (a *Archive) TakesFiles(ctx context.Context) error {
 
 // FilesAtOnce is how many small files are worth archiving side by side.
 func (a *Archive) FilesAtOnce() int { return store.TinyAtOnce(a.store) }
+
+// RoundTrip measures how long the store takes to answer a small request.
+func (a *Archive) RoundTrip(ctx context.Context) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	began := time.Now()
+	if err := a.store.Read(ctx, ownerKey, io.Discard); err != nil && !errors.Is(err, ErrMissing) {
+		return 0, err
+	}
+	return time.Since(began), nil
+}
 
 // ReadPiece fills data with a sound piece of a file, from this lineage or an ancestor.
 func (a *Archive) ReadPiece(ctx context.Context, file string, name, data []byte, sound func([]byte) bool) error {

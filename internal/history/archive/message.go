@@ -44,19 +44,22 @@ func (a *Archive) ensureMessage(ctx context.Context, key string, msg, stored pro
 	return err
 }
 
-func (a *Archive) putMessage(ctx context.Context, key string, msg, stored proto.Message, replace bool) (err error) {
+func (a *Archive) putMessage(ctx context.Context, key string, msg, stored proto.Message, replace bool) error {
+	if err := a.writeMessage(ctx, key, msg, replace); err != nil {
+		return err
+	}
+	return a.readMessage(ctx, key, stored)
+}
+
+// writeMessage leaves the reading back to its caller.
+func (a *Archive) writeMessage(ctx context.Context, key string, msg proto.Message, replace bool) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	data := model.Marshal(msg)
 	if data = binary.LittleEndian.AppendUint32(data, index.Checksum(data)); replace {
-		err = a.store.Write(ctx, key, store.Bytes(data))
-	} else {
-		err = a.store.Create(ctx, key, data)
+		return a.store.Write(ctx, key, store.Bytes(data))
 	}
-	if err != nil {
-		return err
-	}
-	return a.readMessage(ctx, key, stored)
+	return a.store.Create(ctx, key, data)
 }
 
 // readError is the failure of a request to the store.

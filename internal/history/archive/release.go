@@ -12,8 +12,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/index"
-	"github.com/reprise-grid/reprise/internal/journal/history"
-	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
@@ -122,7 +120,7 @@ func (a *Archiver) secure(ctx context.Context, segment *historypb.Summary) error
 		return err
 	}
 	err = a.Archive.compare(ctx, a.Index, segment, head.Divergences)
-	if errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
+	if isAmiss(err) {
 		if err = a.upload(ctx, segment, head, err); err == nil {
 			err = a.Archive.compare(ctx, a.Index, segment, head.Divergences)
 		}
@@ -192,73 +190,4 @@ func (a *Archive) compareEntries(ctx context.Context, lane *index.Lane, segment 
 		return differs(next)
 	}
 	return nil
-}
-
-// upload writes a segment that the archive lacks, or holds damaged, as the cause says.
-func (a *Archiver) upload(ctx context.Context, segment *historypb.Summary, head history.Head, cause error) error {
-	// The archive may have gone while this replica waited for its turn.
-	if err := a.checkOwner(ctx); err != nil {
-		return err
-	}
-	if err := a.checkUnexpired(ctx, segment.Number); err != nil {
-		return err
-	}
-	if err := a.mendBefore(ctx, segment, head); err != nil {
-		return err
-	}
-	if err := a.checkHistory(ctx, segment); err != nil {
-		return err
-	}
-	if err := a.checkFork(ctx, segment); err != nil {
-		return err
-	}
-	if err := a.securePacks(ctx, segment, false); err != nil {
-		return err
-	}
-	var files []string
-	if a.SecureFiles != nil && a.Index.Lane != model.ControlLane {
-		var err error
-		if files, err = a.SecureFiles(ctx, segment); err != nil {
-			return err
-		}
-	}
-	books, err := a.ledgerBefore(ctx, segment)
-	if err != nil {
-		return err
-	}
-	mending := errors.Is(cause, errDamaged)
-	if mending {
-		a.Index.Log.Warn("writing a damaged segment to the archive again; check its store", "lane", a.Index.Lane, "segment", segment.Number)
-	}
-	return a.Archive.upload(ctx, a.Self, a.Index, segment, books, head.Divergences, files, mending)
-}
-
-// mendBefore writes the segment before one again, if the archive has lost its end and the log still holds it. The next goes on from there.
-func (a *Archiver) mendBefore(ctx context.Context, segment *historypb.Summary, head history.Head) error {
-	if segment.Number <= max(a.released, a.expired) {
-		return nil
-	}
-	before, err := a.Index.Summary(segment.Number - 1)
-	if err != nil {
-		return err
-	}
-	if err = a.Archive.confirm(ctx, before); err == nil {
-		err = a.checkSameRun(ctx, before, head.Divergences)
-	}
-	if errors.Is(err, ErrMissing) || errors.Is(err, errDamaged) {
-		return a.upload(ctx, before, head, err)
-	}
-	return err
-}
-
-// ledgerBefore reads the archive's. If that is damaged and too old to mend, or is a parent's that cannot be read, the log begins with a copy.
-func (a *Archiver) ledgerBefore(ctx context.Context, segment *historypb.Summary) (*ledger.Ledger, error) {
-	books, err := a.Archive.ledgerBefore(ctx, segmentID{a.Index.Lane, segment.Number})
-	if errors.Is(err, errDamaged) || err != nil && segment.Number == a.Archive.inherited(a.Index.Lane) {
-		if base := a.Snapshot(a.Index.Lane); base.Index == segment.Start.Index {
-			a.Index.Log.Warn("an archived segment cannot be read, and the log has let it go", "error", err)
-			return ledger.Load(a.Index.Lane, base.Data)
-		}
-	}
-	return books, err
 }

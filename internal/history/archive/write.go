@@ -40,51 +40,57 @@ var (
 // confirm checks that the archive durably holds this very segment. The error for
 // one that it lacks matches ErrMissing.
 func (a *Archive) confirm(ctx context.Context, segment *historypb.Summary) error {
+	_, _, err := a.confirmed(ctx, segment)
+	return err
+}
+
+// confirmed is confirm, and returns the segment's receipt and the saved ledger after it.
+func (a *Archive) confirmed(ctx context.Context, segment *historypb.Summary) (_ *historypb.Receipt, state []byte, _ error) {
 	id := segmentID{model.LaneID(segment.Lane), segment.Number}
 	if err := a.refresh(ctx, id); err != nil {
-		return err
+		return nil, nil, err
 	}
 	archived, err := a.Summary(ctx, id.lane, id.number)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if !proto.Equal(archived, segment) {
-		return fmt.Errorf("archive %s %w (segment %d of lane %d %w); %s; otherwise give each cluster its own archive", a.location, errForeign, id.number, id.lane, errDiffers, putBackAdvice)
+		return nil, nil, fmt.Errorf("archive %s %w (segment %d of lane %d %w); %s; otherwise give each cluster its own archive", a.location, errForeign, id.number, id.lane, errDiffers, putBackAdvice)
 	}
 	receipt, holder, err := a.receipt(ctx, id)
 	if err == nil {
 		// This fails if the object has gone since its receipt was written.
-		_, err = holder.readSection(ctx, receipt.Object, receipt.State)
+		state, err = holder.readSection(ctx, receipt.Object, receipt.State)
 	}
 	if err != nil || holder != a {
-		return err
+		return receipt, state, err
 	}
 	_, stem, err := a.place(ctx, id)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return a.store.Sync(ctx, stem+receiptSuffix)
+	return receipt, state, a.store.Sync(ctx, stem+receiptSuffix)
 }
 
-// upload archives a closed segment, given the lane's ledger before it. Each node names its objects after itself, so
+// upload archives and confirms a closed segment, given the lane's ledger before it, and returns its object's hash. Each node names its objects after itself, so
 // two that upload at once cannot spoil what the other has verified. One that
 // mends a segment takes a new name, and replaces the receipt.
-func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, books *ledger.Ledger, divergences []*journalpb.Divergence, files []string, mending bool) error {
+func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lane, segment *historypb.Summary, books *ledger.Ledger, divergences []*journalpb.Divergence, files []string, mending bool) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	id := segmentID{lane.Lane, segment.Number}
 	holder, stem, err := a.place(ctx, id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if holder != a {
-		return fmt.Errorf("archive %s has lost segment %d of lane %d, and is only read; restore it from a backup", holder.location, id.number, id.lane)
+		return nil, fmt.Errorf("archive %s has lost segment %d of lane %d, and is only read; restore it from a backup", holder.location, id.number, id.lane)
 	}
 	indexFile, err := lane.File(id.number)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	receipt := &historypb.Receipt{Row: indexFile[:index.RowBytes], Object: stem + node.String(), Files: files}
 	if mending {
@@ -94,15 +100,17 @@ func (a *Archive) upload(ctx context.Context, node model.NodeID, lane *index.Lan
 		return layOut(ctx, object, receipt, indexFile, lane, segment, books, divergences)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := a.verify(ctx, receipt); err != nil {
-		return err
+		return nil, err
 	}
-	if err := a.putMessage(ctx, stem+receiptSuffix, receipt, new(historypb.Receipt), mending); err != nil {
-		return err
+	if err := a.writeMessage(ctx, stem+receiptSuffix, receipt, mending); err != nil {
+		return nil, err
 	}
-	return a.noteEnd(ctx, id.lane, stem+receiptSuffix)
+	var unnoted error
+	a.atOnce(func() { unnoted = a.noteEnd(ctx, id.lane, stem+receiptSuffix) }, func() { err = a.confirm(ctx, segment) })
+	return receipt.Sha256, cmp.Or(unnoted, err)
 }
 
 // layOut writes a segment's object, and completes its receipt.

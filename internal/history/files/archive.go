@@ -39,11 +39,16 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 	lists, answers := s.askSpan(ctx, span, nodes, holders)
 	named := map[string]bool{}
 	var uploads []upload
+	// Spans overlap by claimLag, so most files were looked for with the segment before.
+	var before map[string]bool
+	if last, known := s.secured.Load(segment.Lane); known && last.(securedSpan).end == segment.Start.GetTime() {
+		before = last.(securedSpan).named
+	}
 	for _, list := range lists {
 		for _, c := range list.GetClaims() {
 			burst := s.bursts.of(idOf(c))
 			for _, u := range uploadsOf(c) {
-				if !named[u.key()] && !burst.hasArchived(u) {
+				if !named[u.key()] && !before[u.key()] && !burst.hasArchived(u) {
 					uploads = append(uploads, u)
 				}
 				named[u.key()] = true
@@ -66,7 +71,14 @@ func (s *Store) Secure(ctx context.Context, segment *historypb.Summary) (claims 
 	if !speakForAll(answers, holders) {
 		return nil, fmt.Errorf("only %d of lane %d's %d replicas %w", answers, segment.Lane, len(holders), archive.ErrFewHolders)
 	}
+	s.secured.Store(segment.Lane, securedSpan{span.Through, named})
 	return slices.Sorted(maps.Keys(named)), nil
+}
+
+// securedSpan has the files of a segment that ends at some time.
+type securedSpan struct {
+	end   int64
+	named map[string]bool
 }
 
 // speakForAll reports whether so many holders have every file between them. Half of an even number do, as each majority has one of them.
@@ -118,30 +130,42 @@ func (s *Store) archiveFile(ctx context.Context, u upload) error {
 		return nil
 	}
 	seen := map[piece]bool{} // A file of zeros takes no time to send, and must not hold up its lane's archive.
-	for p := range piecesOf(file) {
-		if seen[p] {
-			continue
+	for _, p := range fromOwnStart(u.burst, slices.Collect(piecesOf(file))) {
+		if !seen[p] {
+			if err := s.archivePiece(ctx, u, generation, p); err != nil {
+				return err
+			}
 		}
 		seen[p] = true
-		if err := s.reads.await(ctx, upkeep, p); err != nil {
-			return err
-		}
-		scratch, giveBack := borrow(p.size)
-		err := kept.ReadOwnPiece(ctx, generation, p.name[:], scratch, p.is)
-		if errors.Is(err, archive.ErrMissing) {
-			write := func(data []byte) error {
-				return cmp.Or(s.writes.await(ctx, upkeep, p), kept.WritePiece(ctx, generation, p.name[:], data))
-			}
-			if err = s.usePiece(ctx, c, file, p, write); err == nil {
-				err = kept.ReadOwnPiece(ctx, generation, p.name[:], scratch, p.is)
-			}
-		}
-		if giveBack(); err != nil {
-			return err
-		}
+		s.noteStep(u.burst)
 	}
 	alone := &historypb.FileClaim{Job: c.Job, Submitted: c.Submitted, Owner: c.Owner, Lane: c.Lane, Time: c.Time, Generation: generation, Files: []*reprisev1.FileLayout{file}}
 	return kept.WriteClaim(ctx, keyOf(c, file), alone)
+}
+
+func (s *Store) archivePiece(ctx context.Context, u upload, generation uint64, p piece) error {
+	if err := s.reads.await(ctx, upkeep, p); err != nil {
+		return err
+	} else if p.size > smallPiece {
+		if err := s.buffers.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.buffers.Release(1)
+	}
+	kept := s.config.Archive
+	scratch, giveBack := borrow(p.size)
+	defer giveBack()
+	err := kept.ReadOwnPiece(ctx, generation, p.name[:], scratch, p.is)
+	if !errors.Is(err, archive.ErrMissing) {
+		return err
+	}
+	write := func(data []byte) error {
+		return cmp.Or(s.writes.await(ctx, upkeep, p), kept.WritePiece(ctx, generation, p.name[:], data))
+	}
+	if err := s.usePiece(ctx, u.claim, u.file, p, write); err != nil {
+		return err
+	}
+	return kept.ReadOwnPiece(ctx, generation, p.name[:], scratch, p.is)
 }
 
 // wait returns how long it is until the archive has had a claim's files for a period.

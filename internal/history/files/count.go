@@ -84,7 +84,7 @@ func (s *Store) lineOf(researcher string) *arrival {
 
 // tooFast has a client wait for as long as it takes, since the cluster is well.
 func tooFast(researcher string) error {
-	err := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%s saves files faster than the cluster takes them, which with an archive is %d a second, and fewer while that is behind", researcher, filesPerSecond))
+	err := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%s saves files faster than the cluster takes them, which with an archive is at most %d a second, and no faster than that takes them", researcher, filesPerSecond))
 	err.Meta().Set(client.NoRoomHeader, "1")
 	err.Meta().Set(client.RetryHeader, "1000")
 	return err

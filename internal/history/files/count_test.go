@@ -100,6 +100,7 @@ func besideDistantArchive(t *testing.T, roundTrip time.Duration, test func(*clus
 		c.nodes = []*node{n}
 		c.place(1)
 		defer n.bursts.stop()
+		n.measure(t.Context())
 		test(c, objects)
 	})
 }
@@ -158,23 +159,75 @@ func TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment(t *testing.T) {
 	})
 }
 
-// Each claim is too small to be a burst.
-func TestNorDoFilesThatComeAFewAtATime(t *testing.T) {
-	knownbug.Fails(t, "they hold up the lane's archive")
-	var took time.Duration
-	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
-		const few = leastBurst - 1
-		began := time.Now()
-		for round := range maxListed / 4 / few {
-			c.must(c.keepEmpty(alice, round, few))
-		}
-		end := time.Now()
-		c.must(c.nodes[0].secure(c.Context(), segmentOf(began, end)))
-		took = time.Since(end)
-	})
-	if took > 5*time.Second {
-		t.Errorf("they hold up the lane's archive for %v", took)
+// whileSaving has segments secured for a minute, beside so many savers. It fails if one is held up, or lacks a file that was acknowledged.
+func (c *cluster) whileSaving(savers int, save func(round int) error) {
+	ctx, stop := context.WithCancel(c.Context())
+	var saving sync.WaitGroup
+	var rounds, saved atomic.Int64
+	defer saving.Wait()
+	defer stop()
+	for range savers {
+		saving.Go(func() {
+			for round := rounds.Add(1); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				if save(int(round)) == nil {
+					round = rounds.Add(1)
+					saved.Add(1)
+				}
+			}
+		})
 	}
+	all := map[string]bool{}
+	for began, end := time.Now(), time.Now(); end.Sub(began) < claimLag; end = end.Add(5 * time.Second) {
+		time.Sleep(time.Until(end))
+		due := saved.Load()
+		named, err := c.nodes[0].Secure(ctx, segmentOf(end.Add(-5*time.Second), end))
+		for _, name := range named {
+			all[name] = true
+		}
+		if err != nil || time.Since(end) > 5*time.Second || int64(len(all)) < due {
+			c.Errorf("after %v, the lane's archive is held up for %v, and has %d files of %d claims: %v", end.Sub(began), time.Since(end), len(all), due, err)
+			return
+		}
+	}
+	if saved.Load() < int64(savers) {
+		c.Errorf("only %d claims are acknowledged", saved.Load())
+	}
+}
+
+func TestNorDoFilesThatComeAFewAtATime(t *testing.T) {
+	for roundTrip, few := range map[time.Duration]int{100 * time.Millisecond: 15, 140 * time.Millisecond: 1, 500 * time.Millisecond: 1} {
+		besideDistantArchive(t, roundTrip, func(c *cluster, _ *store.Memory) {
+			c.whileSaving(8, func(round int) error { return c.keepEmpty(alice, round, few) })
+		})
+	}
+}
+
+func TestNorDoTheFilesOfManyResearchers(t *testing.T) {
+	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
+		c.whileSaving(4, func(round int) error {
+			return c.keepEmpty(Job{ID: uint64(round), Owner: fmt.Sprint("r", round)}, round, 5)
+		})
+	})
+}
+
+func TestNorDoesALargeFile(t *testing.T) {
+	besideDistantArchive(t, time.Millisecond, func(c *cluster, _ *store.Memory) {
+		n := c.nodes[0]
+		n.config.WritesPerSecond = 1 << 20
+		n.Store = Open(n.config)
+		defer n.bursts.stop()
+		large, job := make([]byte, 5*client.PieceBytes), alice
+		for i := range 5 {
+			large[i*client.PieceBytes] = byte(i)
+		}
+		job.Alone = true
+		c.whileSaving(1, func(round int) error {
+			if round > 1 {
+				return errors.New("one will do")
+			}
+			return n.save(job, large)
+		})
+	})
 }
 
 func TestABurstWaitsLittleForAnArchiveThatIsQuickOrDown(t *testing.T) {
@@ -201,7 +254,7 @@ func TestABurstWaitsLittleForAnArchiveThatIsQuickOrDown(t *testing.T) {
 	})
 }
 
-func TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt(t *testing.T) {
+func TestADistantArchiveSlowsOnlyThoseWhoWouldHoldItBack(t *testing.T) {
 	besideDistantArchive(t, 100*time.Millisecond, func(c *cluster, _ *store.Memory) {
 		ctx, stop := context.WithCancel(c.Context())
 		var floods sync.WaitGroup
@@ -219,13 +272,14 @@ func TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt(t *testing.T) {
 		for began, end := time.Now(), time.Now(); end.Sub(began) < 6*time.Minute; end = end.Add(5 * time.Second) {
 			time.Sleep(time.Until(end))
 			c.must(c.nodes[0].secure(ctx, segmentOf(end.Add(-5*time.Second), end)))
-			lag, worst = time.Since(end), max(worst, lag)
+			lag = time.Since(end)
+			worst = max(worst, lag)
 			asked := time.Now()
 			if c.must(c.keepEmpty(bob, int(end.Unix()), 20)); time.Since(asked) > 0 {
 				c.Errorf("a light researcher waited for %v", time.Since(asked))
 			}
 		}
-		if worst > 2*time.Minute || lag >= worst {
+		if worst > 5*time.Second {
 			c.Errorf("the archive is %v behind, and was at most %v", lag, worst)
 		}
 	})

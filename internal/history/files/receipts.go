@@ -27,7 +27,6 @@ func (s *Store) span(_ context.Context, span *historypb.ClaimSpan) (*historypb.F
 	}
 	found.Claims = append(found.Claims, left...)
 	s.lastSpan.Store(&askedSpan{span.From, time.Now()})
-	s.backlog.note(span, found.Claims)
 	return found, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
@@ -66,8 +67,11 @@ type Store struct {
 	horizon        atomic.Pointer[historypb.Horizon]
 	// lastSpan is the latest that an archiver has asked about.
 	lastSpan atomic.Pointer[askedSpan]
-	backlog  backlog
 	bursts   bursts
+	// secured has the last securedSpan of each lane.
+	secured sync.Map
+	// buffers are for the large pieces that are being archived.
+	buffers *semaphore.Weighted
 }
 
 // Open reads what the node has. Run must follow.
@@ -80,7 +84,8 @@ func Open(config Config) *Store {
 	}
 	writes := cmp.Or(config.WritesPerSecond, defaultWritesPerSecond)
 	s := &Store{config: config, opened: time.Now(), shelf: own, reads: newPace(max(leastReadsPerSecond, 4*writes)), writes: newPace(writes), adopting: make(chan struct{}, 1)}
-	s.backlog.lanes = map[uint32]headway{}
+	s.buffers = semaphore.NewWeighted(buffersAtOnce)
+	s.bursts.files, s.bursts.bytes = rate.NewLimiter(allPerSecond, allAtOnce), rate.NewLimiter(rate.Limit(writes/bytesPart), int(writes/bytesPartAtOnce))
 	s.bursts.life, s.bursts.end = context.WithCancel(context.Background())
 	if config.Archive != nil {
 		s.bursts.places = semaphore.NewWeighted(int64(config.Archive.FilesAtOnce()))
@@ -96,6 +101,11 @@ func (s *Store) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer s.bursts.stop()
 	defer tasks.Wait()
+	tasks.Go(func() {
+		for ; s.config.Archive != nil && ctx.Err() == nil; history.Sleep(ctx, history.UntilBeat(measureEvery)) {
+			s.measure(ctx)
+		}
+	})
 	for _, tend := range []func() error{
 		func() error { return s.spread.step(ctx, &tasks) },
 		func() error { return s.shelf.collect(time.Now().Add(-looseLife)) },

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -14,13 +12,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 )
 
-const (
-	// largeAtOnce bounds the uploads that hold large buffers.
-	largeAtOnce = 2
-	// An archive is behind if it takes segments that closed over lateAfter ago. Whoever has a second's worth
-	// of files in the last of them is then slowed: each further one counts as lateCost.
-	lateAfter, lateCost = 10 * time.Second, 20
-)
+// largeAtOnce bounds the large files of a segment or a claim that are under way, and buffersAtOnce the large pieces of all.
+const largeAtOnce, buffersAtOnce = 2, 4
 
 // upload is one file on its way to the archive. Those of a claim share a pin.
 type upload struct {
@@ -29,6 +22,8 @@ type upload struct {
 	pin   *pin
 	// place is the file's in its claim.
 	place int
+	// burst is set if it is archived as a part of one.
+	burst *burst
 }
 
 func (u upload) key() string { return keyOf(u.claim, u.file) }
@@ -36,7 +31,7 @@ func (u upload) key() string { return keyOf(u.claim, u.file) }
 func uploadsOf(c *historypb.FileClaim) (uploads []upload) {
 	shared := &pin{turn: semaphore.NewWeighted(1)}
 	for i, file := range c.Files {
-		uploads = append(uploads, upload{c, file, shared, i})
+		uploads = append(uploads, upload{claim: c, file: file, pin: shared, place: i})
 	}
 	return uploads
 }
@@ -72,43 +67,4 @@ func (s *Store) sideBySide(ctx context.Context, uploads []upload, do func(contex
 		})
 	}
 	return group.Wait()
-}
-
-// backlog tells from the archivers' questions whether a lane's archive keeps up.
-type backlog struct {
-	mu    sync.Mutex
-	lanes map[uint32]headway
-}
-
-// headway is the last span that a lane's archivers have gone on to, and when. That time is zero for the first that a node hears of.
-type headway struct {
-	span *historypb.ClaimSpan
-	at   time.Time
-	// files counts those of each owner in it.
-	files map[string]int
-}
-
-func (b *backlog) note(span *historypb.ClaimSpan, claims []*historypb.FileClaim) {
-	files := map[string]int{}
-	for _, c := range claims {
-		files[c.Owner] += len(c.Files)
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if last, known := b.lanes[span.Lane]; !known {
-		b.lanes[span.Lane] = headway{span: span}
-	} else if span.From > last.span.From {
-		b.lanes[span.Lane] = headway{span, time.Now(), files}
-	}
-}
-
-// cost returns how many files a new claim counts for. An archive that stands still slows nobody, since a cluster works while that is down.
-func (b *backlog) cost(c *historypb.FileClaim) int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	last := b.lanes[c.Lane]
-	if since := time.Since(last.at); last.files[c.Owner] >= filesPerSecond && since < spanAwaited && time.Duration(c.Time-last.span.Through)-since > lateAfter {
-		return min(lateCost*len(c.Files), maxListed)
-	}
-	return len(c.Files)
 }

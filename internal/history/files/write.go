@@ -178,7 +178,7 @@ func (s *Store) takeInTurn(ctx context.Context, c *historypb.FileClaim) ([]owned
 		if err := s.admitAs(isList(c), c.Owner, bytes, memoryOf(c)+int64(len(lacking))*pieceMemory); err != nil {
 			return nil, err
 		} else if len(lacking) == 0 && s.config.Archive != nil {
-			if line.files.WaitN(ctx, s.backlog.cost(c)) != nil {
+			if line.files.WaitN(ctx, len(c.Files)) != nil {
 				return nil, tooFast(c.Owner)
 			}
 			noted = s.noteBurst(c, line)

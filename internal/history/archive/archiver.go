@@ -90,6 +90,8 @@ type Archiver struct {
 
 	// segments is the most that archived has been.
 	segments atomic.Uint64
+	// uploaded follows the last of them that this replica has written.
+	uploaded atomic.Uint64
 	caughtUp atomic.Bool
 	// worked grows while this replica uploads a segment, and othersWorked while it sees another do so.
 	worked, othersWorked atomic.Uint64
@@ -324,7 +326,7 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 	// The replica that is first in turn, and has written the last segment, expects to write this one too.
 	var found error
 	confirm := func() { found = a.Archive.confirm(ctx, segment) }
-	if number > 0 && a.turns.uploaded == number && len(a.before()) == 0 {
+	if number > 0 && a.uploaded.Load() == number && len(a.before()) == 0 {
 		began, books := time.Now(), (*ledger.Ledger)(nil)
 		if a.Archive.atOnce(confirm, func() { books, err = a.prepare(ctx, segment, head) }); err == nil && errors.Is(found, ErrMissing) {
 			return a.noteUpload(number, began, a.write(store.Metered(ctx, &a.worked), segment, head, books, found))
@@ -356,6 +358,7 @@ func (a *Archiver) archive(ctx context.Context, number uint64) error {
 func (a *Archiver) noteUpload(number uint64, began time.Time, err error) error {
 	if err == nil {
 		a.turns.uploaded, a.turns.took = number+1, time.Since(began)
+		a.uploaded.Store(number + 1)
 	}
 	return err
 }

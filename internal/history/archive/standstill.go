@@ -49,8 +49,8 @@ type standstill struct {
 	// The archive had the log through covered when it was asked at coveredAt, and the files of the log through secured.
 	covered, secured *historypb.EntryId
 	coveredAt        time.Time
-	// notBefore is when the archive may next be asked.
-	notBefore time.Time
+	// notBefore is when the archive may next be asked about a stall, and backlogDue about a backlog.
+	notBefore, backlogDue time.Time
 	// sound is the key of the tail that was last read whole.
 	sound string
 	// So many tails of a segment have been archived. Each doubles the wait for the next, since a lane that takes inputs while the control lane is stalled never closes it.
@@ -85,9 +85,12 @@ func (s *standstill) step(ctx context.Context) error {
 	if progress := s.Archived() + s.worked.Load() + s.othersWorked.Load(); progress != s.progress {
 		s.progress, s.progressAt = progress, time.Now()
 	}
-	// A backlog that is on its way as segments is not sent twice.
-	if time.Since(s.committedAt) < stalledAfter || !rules.Named(s.Index.Journal.Topology().GetSemantics()).ArchivesUnverified() ||
-		!s.failing() && s.Archived() < s.Index.Closed() && time.Since(s.progressAt) < stalledAfter {
+	if !rules.Named(s.Index.Journal.Topology().GetSemantics()).ArchivesUnverified() {
+		return nil
+	}
+	// A large backlog that is on its way as segments is not sent twice.
+	if time.Since(s.committedAt) < stalledAfter || !s.failing() && s.Archived() < s.Index.Closed() && time.Since(s.progressAt) < stalledAfter {
+		s.coverBacklog(ctx, committed)
 		return nil
 	}
 	last := &historypb.EntryId{Index: s.Log.Last(lane)}

@@ -22,8 +22,11 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
+	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/node"
+	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/format"
 	"github.com/reprise-grid/reprise/internal/replay"
 )
@@ -117,8 +120,10 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 	defer release() //nolint:errcheck // The verdict stands.
 	// Whoever asks for a stretch need not wait for all the rest to be read.
 	if o.through == 0 && o.from == "0" {
-		if err := archived.Archive().Check(ctx, archived.At.Extent); err != nil {
+		if givenUp, err := checkArchive(ctx, archived); err != nil {
 			return err
+		} else if givenUp != nil {
+			fmt.Fprint(out.command.ErrOrStderr(), "A restore from this archive would need --partial. ", givenUp)
 		}
 	}
 	if o.through == 0 {
@@ -126,6 +131,20 @@ func (o *replayOptions) replayArchive(ctx context.Context, out *printer) error {
 	}
 	o.nodes = archived.Topology.GetNodes()
 	return o.replayGrid(ctx, out, archived.Source(), origin{Archive: archived.Archive().Location(), At: archived.At})
+}
+
+func checkArchive(ctx context.Context, archived *keeper.Archived) (*restore.GivenUp, error) {
+	scratch, err := os.MkdirTemp("", "reprise-check-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	dir, err := disk.OpenDir(scratch)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return restore.Check(ctx, archived, dir)
 }
 
 func (o *replayOptions) replayGrid(ctx context.Context, out *printer, src history.Source, where origin) error {

@@ -88,14 +88,8 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
-	var journals []string
-	for _, j := range cluster.Journals {
-		if !j.Added {
-			journals = append(journals, j.Name)
-		}
-	}
 	if len(names) == 0 {
-		names = journals
+		names = nodesToRestore(cluster)
 	}
 	authoritySince, err := cluster.AuthoritySince()
 	if err != nil {
@@ -107,7 +101,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	}
 	dirOf := func(name string) string { return cmp.Or(r.data, cluster.DataDir(config.ID(name))) }
 	for _, name := range names {
-		if !slices.Contains(journals, name) {
+		if !slices.ContainsFunc(cluster.Journals, func(j config.Journal) bool { return j.Name == name }) {
 			return fmt.Errorf("%s has no journal node named %q", cluster.Path(), name)
 		}
 		if err := restore.MarkUnfinished(dirOf(name)); err != nil {
@@ -137,6 +131,9 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 			return fmt.Errorf("restoring %s: %w%s", name, err, howToGoOn(names, dirOf))
 		}
 	}
+	if end.StandIns != "" {
+		fmt.Fprintf(command.ErrOrStderr(), "The replicas of the journal nodes that were removed go to these, which need a restore as the founders do: %s\n", end.StandIns)
+	}
 	if r.noCopy {
 		fmt.Fprintln(command.ErrOrStderr(), "The earlier history stays in the old archive, and is lost if the old cluster deletes it. "+
 			"If that cluster runs, or may start again, give it `reprise horizon keep forever`, and do not move its horizon.")
@@ -164,16 +161,38 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		if end.GivenUp != nil {
 			result["given_up"] = end.GivenUp
 		}
+		if end.Unfiled != nil {
+			result["unfiled"] = end.Unfiled
+		}
 		return json.NewEncoder(command.OutOrStdout()).Encode(result)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(),
 		"The restored history is verified through epoch %d, sealed at %s, whose hash is %s.\n%sWhat the old cluster did after that is not in it.\n"+
-			"Repeat any later cancellation, unshare, hold, revocation or removal of a node.\n%s",
-		end.Epoch, at, hash, end.Unverified, end.GivenUp)
+			"Repeat any later cancellation, unshare, hold, revocation or removal of a node.\n%s%s",
+		end.Epoch, at, hash, end.Unverified, end.GivenUp, end.Unfiled)
 	if err == nil && end.Losses != nil {
 		_, err = fmt.Fprint(command.OutOrStdout(), end.Losses)
 	}
 	return err
+}
+
+// nodesToRestore returns the founders. If the folder has let go of some, it returns all the journal nodes that are left.
+func nodesToRestore(cluster *config.Cluster) []string {
+	var founders, left []string
+	members, whole := cluster.Nodes(), true
+	for _, j := range cluster.Journals {
+		isLeft := slices.Contains(members, config.ID(j.Name))
+		if isLeft {
+			left = append(left, j.Name)
+		}
+		if !j.Added {
+			founders, whole = append(founders, j.Name), whole && isLeft
+		}
+	}
+	if whole || len(left) == 0 {
+		return founders
+	}
+	return left
 }
 
 // howToGoOn is empty unless the same command would stop at a node that is done.

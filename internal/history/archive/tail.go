@@ -189,8 +189,8 @@ func (a *Archive) readTail(ctx context.Context, lane model.LaneID, t tailObject,
 }
 
 // checkTail reads the best tail that follows a lane's segments. Nothing names a tail, so one is missed by what rests on it:
-// the control lane has stopped hashing, and its last hashes are of epochs that those segments lack. Time alone also leaps at a restart.
-func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, extent []uint64, topology *journalpb.Topology) error {
+// the control lane has stopped hashing, and its last hashes are of epochs that those segments lack, and that are not remade. Time alone also leaps at a restart.
+func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, extent []uint64, topology *journalpb.Topology, remade uint64) error {
 	last, err := a.BestTail(ctx, lane, extent[lane])
 	if err != nil || int(lane) >= len(topology.GetLanes()) {
 		return err
@@ -200,7 +200,7 @@ func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, extent []uin
 	control, err := a.endOf(ctx, model.ControlLane, extent[model.ControlLane])
 	end, unread := a.endOf(ctx, lane, extent[lane])
 	reached, hashed := max(end.GetEpoch(), topology.Lanes[lane].AfterEpoch), control.GetChainedEpoch()
-	if err = cmp.Or(err, unread); err != nil || reached >= hashed || control.Epoch <= hashed+index.StalledEpochs ||
+	if err = cmp.Or(err, unread); err != nil || max(reached, remade) >= hashed || control.Epoch <= hashed+index.StalledEpochs ||
 		time.Duration(control.Time-a.hashedEnd(ctx, extent, control).Time) <= leastOverhang {
 		return err
 	}

@@ -32,10 +32,11 @@ type Job struct {
 
 // claim returns the job's claim on some files.
 func (j Job) claim(files ...*reprisev1.FileLayout) *historypb.FileClaim {
-	return &historypb.FileClaim{Job: j.ID, Submitted: j.Submitted.UnixNano(), Owner: j.Owner, Lane: j.lane(), Files: files}
+	return &historypb.FileClaim{Job: j.ID, Submitted: j.Submitted.UnixNano(), Owner: j.Owner, Lane: j.Lane(), Files: files}
 }
 
-func (j Job) lane() uint32 { return 1 + uint32(uint64(ownerOf(j.Owner))%uint64(max(j.Lanes, 1))) }
+// Lane returns the one whose replicas hold the job's files.
+func (j Job) Lane() uint32 { return 1 + uint32(uint64(ownerOf(j.Owner))%uint64(max(j.Lanes, 1))) }
 
 // owner stands for a researcher's name, which may be no file's.
 type owner uint64

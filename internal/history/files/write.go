@@ -91,7 +91,7 @@ func (s *Store) Put(ctx context.Context, job Job, size int64, from io.Reader) er
 	if job.HasEnded {
 		query.Set("ended", "")
 	}
-	_, all, err := atHolders(ctx, s, job.lane(), func(ctx context.Context, node model.NodeID) (none struct{}, _ error) {
+	_, all, err := atHolders(ctx, s, job.Lane(), func(ctx context.Context, node model.NodeID) (none struct{}, _ error) {
 		if node == s.config.Self {
 			return none, s.putHere(ctx, job.Owner, p, data, job.Alone, job.HasEnded)
 		}

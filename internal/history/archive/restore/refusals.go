@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -69,14 +70,36 @@ func (s survey) revokeUnwanted(topology *journalpb.Topology) {
 }
 
 // inheritRefusals has a restored topology refuse and admit what the archived one did. An unwanted node counts as removed, since its keys may be revoked.
-func inheritRefusals(topology, previous *journalpb.Topology) error {
+func inheritRefusals(topology, previous *journalpb.Topology) {
 	topology.Removed, topology.Revoked = slices.Concat(previous.Removed, previous.Unwanted), previous.Revoked
 	topology.Joined = previous.Joined
-	for _, node := range topology.Nodes {
-		if slices.Contains(topology.Removed, node.Id) {
-			return fmt.Errorf("%s was removed from the archived cluster, and these credentials may be the same; "+
-				"make new ones with `reprise init`, as \"Restore\" in docs/recovery.md says", model.NodeID(node.Id))
-		}
+}
+
+// ErrRemoved marks the restore of a journal node that the new cluster would refuse.
+var ErrRemoved = errors.New("was removed from the archived cluster")
+
+// checkWanted returns an ErrRemoved if a restored topology refuses a node.
+func checkWanted(topology *journalpb.Topology, node model.NodeID) error {
+	if slices.Contains(topology.Removed, uint32(node)) {
+		return fmt.Errorf("%s %w, and these credentials may be the same; restore the other journal nodes without it, "+
+			"or make new credentials with `reprise init`, as \"Restore\" in docs/recovery.md says", node, ErrRemoved)
 	}
 	return nil
+}
+
+// replaceRemoved takes the removed nodes out of a restored topology. Their replicas go to the first nodes that were added, since those
+// have most likely replaced them, or else to other founders. A lane that every node has already is left with fewer.
+func replaceRemoved(topology *journalpb.Topology, added []*journalpb.JournalNode) {
+	isRemoved := func(node *journalpb.JournalNode) bool { return slices.Contains(topology.Removed, node.Id) }
+	founders, added := slices.DeleteFunc(slices.Clone(topology.Nodes), isRemoved), slices.DeleteFunc(slices.Clone(added), isRemoved)
+	topology.Nodes = slices.Concat(founders, added)
+	for _, config := range topology.Lanes {
+		kept := slices.DeleteFunc(slices.Clone(config.Replicas), func(node uint32) bool { return slices.Contains(topology.Removed, node) })
+		for _, node := range slices.Concat(added, founders) {
+			if len(kept) < len(config.Replicas) && !slices.Contains(kept, node.Id) {
+				kept = append(kept, node.Id)
+			}
+		}
+		config.Replicas, config.Founders = kept, kept
+	}
 }

@@ -1,9 +1,11 @@
 package restore
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
@@ -39,7 +41,31 @@ func TestARestoreUnderTheSameAuthorityNamesANodeWhoseKeysARecoveryRevoked(t *tes
 	recovered, _ := topologyOf(shapes[0])
 	restored, _ := topologyOf(shapes[0])
 	recovered = survey{topology: recovered}.keepRefusing(successor(recovered), []*journalpb.Topology{{Lineage: archive.Root, Version: recovered.Version + 1, Removed: []uint32{recovered.Nodes[0].Id}}})
-	if err := inheritRefusals(restored, recovered); err == nil || !strings.Contains(err.Error(), "was removed from the archived cluster") {
+	inheritRefusals(restored, recovered)
+	if err := checkWanted(restored, model.NodeID(recovered.Nodes[0].Id)); err == nil || !strings.Contains(err.Error(), "was removed from the archived cluster") {
 		t.Errorf("the restore gives %v", err)
+	}
+}
+
+func TestTheReplicasOfARemovedFounderAreRestoredToAnotherNode(t *testing.T) {
+	nodes := func(ids ...uint32) (list []*journalpb.JournalNode) {
+		for _, id := range ids {
+			list = append(list, &journalpb.JournalNode{Id: id})
+		}
+		return list
+	}
+	for _, c := range []struct{ removed, added, want []uint32 }{
+		{nil, []uint32{4}, []uint32{1, 2, 3}},
+		{[]uint32{2}, []uint32{4}, []uint32{1, 3, 4}},
+		{[]uint32{2, 4}, []uint32{4, 5}, []uint32{1, 3, 5}},
+		{[]uint32{1, 2, 3}, []uint32{4, 5, 6}, []uint32{4, 5, 6}},
+		{[]uint32{2}, nil, []uint32{1, 3}},
+	} {
+		topology := &journalpb.Topology{Nodes: nodes(1, 2, 3), Removed: c.removed, Lanes: []*journalpb.LaneConfig{{Replicas: []uint32{1, 2, 3}}}}
+		replaceRemoved(topology, nodes(c.added...))
+		listsRemoved := slices.ContainsFunc(topology.Nodes, func(node *journalpb.JournalNode) bool { return slices.Contains(c.removed, node.Id) })
+		if lane := topology.Lanes[0]; !slices.Equal(lane.Replicas, c.want) || !slices.Equal(lane.Founders, c.want) || listsRemoved {
+			t.Errorf("%+v: %v", c, topology)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/rederive"
@@ -163,22 +164,8 @@ func (t *trial) deriveMarkers(ctx context.Context, lanes []*laneDigests, through
 	if err != nil {
 		return err
 	}
-	// The log begins with the seal of a checkpoint, or before it.
-	sealed := model.Epoch(0)
-	err = t.each(model.ControlLane, func(in *model.Input) error {
-		if in.Kind != model.KindSeal {
-			if sealed >= t.End {
-				g.Apply(in)
-			}
-			return nil
-		}
-		seal, err := in.Seal()
-		if sealed = seal.Epoch; err != nil || sealed <= t.End {
-			return err
-		} else if sealed > through {
-			return errEnough
-		}
-		decisions, marker := g.Seal(seal).Decisions, seal.Input(model.KindMarker)
+	err = t.each(model.ControlLane, t.running(ctx, g, func(seal model.Seal, outcome *grid.Outcome) bool {
+		sealed, decisions, marker := seal.Epoch, outcome.Decisions, seal.Input(model.KindMarker)
 		for id, d := range lanes {
 			if !d.open || sealed > d.wanted || sealed != d.marked+1+model.Epoch(len(d.markers)) || d.bytes > mostRemade {
 				continue
@@ -193,12 +180,37 @@ func (t *trial) deriveMarkers(ctx context.Context, lanes []*laneDigests, through
 				d.markers = append(d.markers, entry)
 			}
 		}
-		return ctx.Err()
-	})
+		return sealed < through
+	}))
+	return unlessEnough(err)
+}
+
+func unlessEnough(err error) error {
 	if errors.Is(err, errEnough) {
 		return nil
 	}
 	return err
+}
+
+// running returns a visitor of the control lane's inputs, from the seal of a checkpoint or before it. That runs a grid on
+// from the last verified epoch, and returns errEnough once another visitor wants no more epochs.
+func (s *source) running(ctx context.Context, g *grid.Grid, visit func(model.Seal, *grid.Outcome) bool) func(*model.Input) error {
+	var sealed model.Epoch
+	return func(in *model.Input) error {
+		if in.Kind != model.KindSeal {
+			if sealed >= s.End {
+				g.Apply(in)
+			}
+			return nil
+		}
+		seal, err := in.Seal()
+		if sealed = seal.Epoch; err != nil || sealed <= s.End {
+			return err
+		} else if !visit(seal, g.Seal(seal)) {
+			return errEnough
+		}
+		return ctx.Err()
+	}
 }
 
 // deriveDigests runs all of a lane's cells through its new markers.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,7 +44,7 @@ type Options struct {
 	Setting string
 	// Topology is the one that the new cluster is configured with.
 	Topology *journalpb.Topology
-	// Added are the journal nodes in its configuration that are no founders. They begin with no replicas.
+	// Added are the journal nodes in its configuration that are no founders. They begin only with the replicas of founders that were removed.
 	Added []*journalpb.JournalNode
 	Node  model.NodeID
 	// Cluster is the id in its configuration.
@@ -81,6 +82,10 @@ type End struct {
 	Unverified *Unverified
 	// GivenUp is nil unless the archive has much more of some lanes than can be restored.
 	GivenUp *GivenUp
+	// Unfiled is nil unless scripts' files were only on a lane that lost all its replicas.
+	Unfiled *Unfiled
+	// StandIns names the journal nodes that hold replicas, and are no founders.
+	StandIns string
 	// Copying says that the new cluster has yet to finish its copy of the history.
 	Copying bool
 	// Rules are those under which it goes on.
@@ -167,6 +172,9 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 			return End{}, suggestPartial(err, o.Partial)
 		}
 	}
+	if end.Unfiled, err = from.unfiled(ctx, overhangs); err != nil {
+		return End{}, err
+	}
 	wanted, err := o.plan(ctx, from, begun, overhangs, end.Time)
 	if err != nil {
 		return End{}, err
@@ -200,6 +208,11 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 			return End{}, fmt.Errorf("%w; set a new `archive`, and restore again", err)
 		} else if err != nil {
 			return End{}, err
+		}
+	}
+	for _, node := range o.Added {
+		if slices.ContainsFunc(plan.Topology.Lanes, func(l *journalpb.LaneConfig) bool { return slices.Contains(l.Replicas, node.Id) }) {
+			end.StandIns = strings.TrimSpace(end.StandIns + " " + model.NodeID(node.Id).String())
 		}
 	}
 	end.Losses, end.Rules = from.losses(ctx, gap, lacks), rules.InForce(plan.Topology)
@@ -263,7 +276,10 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 		if begun == nil {
 			refusing, err = from.refusing(ctx)
 		}
-		err = cmp.Or(err, inheritRefusals(plan.Topology, refusing))
+		if err == nil {
+			inheritRefusals(plan.Topology, refusing)
+			err = checkWanted(plan.Topology, o.Node)
+		}
 		inheritZones(plan.Topology, from.Topology)
 	}
 	if err != nil {
@@ -275,12 +291,14 @@ func (o Options) plan(ctx context.Context, from *source, begun *historypb.Recove
 	}
 	origin.Archive = from.Archive().Location()
 	// Adding a node does not change every machine's copy of the configuration, so the first node's counts.
-	if nodes := begun.GetTopology().GetNodes(); begun != nil {
-		topology.Nodes, origin.FirstTokens = append(topology.Nodes, nodes[min(len(nodes), len(topology.Nodes)):]...), begun.Origin.FirstTokens
+	if begun != nil {
+		replaceRemoved(topology, slices.DeleteFunc(slices.Clone(begun.Topology.Nodes), func(node *journalpb.JournalNode) bool {
+			return slices.ContainsFunc(o.Topology.Nodes, func(founder *journalpb.JournalNode) bool { return founder.Id == node.Id })
+		}))
+		origin.FirstTokens = begun.Origin.FirstTokens
 		return plan, nil
 	}
-	removed := func(node *journalpb.JournalNode) bool { return slices.Contains(topology.Removed, node.Id) }
-	topology.Nodes = append(topology.Nodes, slices.DeleteFunc(slices.Clone(o.Added), removed)...)
+	replaceRemoved(topology, o.Added)
 	// The token that is still configured is left out, so that editing the configuration still ends it.
 	hash, _, err := from.Archive().FirstToken(ctx)
 	if hash != nil && !bytes.Equal(hash, o.FirstToken) {

@@ -17,8 +17,10 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
+	"github.com/reprise-grid/reprise/internal/history/files"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
@@ -284,10 +286,7 @@ func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
 	t.Parallel()
 	s := beginStall(t, 2, func(s *stall) { s.stir(stalledLane) })
 	tails, kept := s.awaitTails(), s.OpenArchive()
-	historytest.Eventually(t, "the archive of a long stall", func() bool {
-		last, _ := kept.Last(t.Context(), model.ControlLane)
-		return last.GetEnd().GetEpoch() > last.GetEnd().GetChainedEpoch()+index.StalledEpochs
-	})
+	s.awaitLongStall()
 	s.Stop(s.Nodes()...)
 	noError(t, check(t, s.ArchiveLocation()))
 	for _, tail := range tails {
@@ -302,6 +301,77 @@ func TestTheCheckOfAnArchiveReadsItsTails(t *testing.T) {
 	s.unarchive(stalledLane, last.Number)
 	if err := check(t, s.ArchiveLocation()); !errors.Is(err, archive.ErrPartial) || !strings.Contains(err.Error(), "its tail was deleted") {
 		t.Errorf("without a tail: %v", err)
+	}
+}
+
+func TestTheCheckOfAnArchiveMissesOnlyATailThatCannotBeMadeAgain(t *testing.T) {
+	t.Parallel()
+	for name, begin := range map[string]func(*testing.T) *stall{
+		"remade": func(t *testing.T) *stall {
+			var last *historypb.Summary
+			s := beginStall(t, 3, func(s *stall) {
+				var err error
+				last, err = s.OpenArchive().Last(t.Context(), stalledLane)
+				noError(t, err)
+				awaitHashed(t, s.Cluster, s.Wait(submitEnding(t, s.Cluster)).EndEpoch)
+			})
+			s.unarchive(stalledLane, last.Number+1)
+			return s
+		},
+		"lost": loseAnInput,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := begin(t)
+			s.awaitLongStall()
+			s.Stop(s.Nodes()...)
+			archived, err := keeper.OpenArchive(t.Context(), s.ArchiveLocation(), t.TempDir())
+			noError(t, err)
+			defer archived.Close()
+			scratch := disk.NewMem(1)
+			scratch.SetCapacity(1 << 40)
+			if _, err := restore.Check(t.Context(), archived, scratch); errors.Is(err, archive.ErrPartial) != (name == "lost") || name == "remade" && err != nil {
+				t.Errorf("the check gives %v", err)
+			}
+		})
+	}
+}
+
+// submitEnding returns a job that ends by itself, so that no lane needs an input for it.
+func submitEnding(t *testing.T, c *nodetest.Cluster) *reprisev1.Job {
+	return c.Submit("def main(args): return 0", nil)
+}
+
+func (s *stall) awaitLongStall() {
+	kept := s.OpenArchive()
+	historytest.Eventually(s.t, "the archive of a long stall", func() bool {
+		last, _ := kept.Last(s.t.Context(), model.ControlLane)
+		return last.GetEnd().GetEpoch() > last.GetEnd().GetChainedEpoch()+index.StalledEpochs
+	})
+}
+
+func TestARestoreNamesTheScriptsWhoseFilesWereOnlyOnALaneThatItRemakes(t *testing.T) {
+	t.Parallel()
+	var (
+		last   *historypb.Summary
+		script *reprisev1.Job
+	)
+	s := startCounting(t, nodetest.New(t, stallShape))
+	// The operator's files go to one of the data lanes, and it is that one which is lost.
+	dead := model.LaneID(files.Job{Owner: s.counting.Owner, Lanes: int(s.counting.Lanes)}.Lane())
+	_, err := s.Client.Cancel(t.Context(), s.counting.Id)
+	noError(t, err)
+	s.counting = submitIn(t, s.Cluster, uint64(dead)%uint64(s.Lanes)+1, counter)
+	s.stir(model.ControlLane, dead)
+	last, err = s.OpenArchive().Last(t.Context(), dead)
+	noError(t, err)
+	script = s.Submit(counter, &reprisev1.JobSpec{ArgsJson: `{"script":{"format":2,"main":"fit.py","files":[]}}`})
+	awaitHashed(t, s.Cluster, s.Wait(submitEnding(t, s.Cluster)).EndEpoch)
+	s.Stop(replicasOf(s.Cluster, int(dead))...)
+	awaitLanesArchived(t, s.Cluster, time.Now().Add(5*time.Second), model.ControlLane, model.LaneID(uint64(dead)%uint64(s.Lanes)+1))
+	s.unarchive(dead, last.Number+1)
+	if end := s.restorePartly(s.replace()); end.Unfiled == nil || !slices.Equal(end.Unfiled.Jobs, []uint64{script.Id}) {
+		t.Errorf("job %d is a script, and the restore says: %v%v", script.Id, end.Unverified, end.Unfiled)
 	}
 }
 

@@ -2,11 +2,12 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
-	"iter"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,21 +15,22 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
-	"github.com/reprise-grid/reprise/internal/core/rules"
+	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/history/archive/restore"
 	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/history/index"
+	"github.com/reprise-grid/reprise/internal/history/keeper"
+	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/journal/lane"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
-	"github.com/reprise-grid/reprise/internal/journal/packs"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
-	"github.com/reprise-grid/reprise/internal/platform/actor"
+	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/internal/replay"
 )
 
 var (
@@ -37,215 +39,194 @@ var (
 )
 
 const (
-	// ringOfLanes has each part call the next, which lies in another lane.
-	ringOfLanes = `
-def main(args):
-    if part() == 0:
-        send(pid(1, 0), 0)
-    while True:
-        send(pid((part() + 1) % args["parts"], 0), recv(kind = "message").value + 1)
-        sleep(0.05)
-`
-	// chime has each part tell the first the time, and takes no input.
-	chime = `
-def main(args):
-    while True:
-        if part() == 0:
-            recv()
-        else:
-            send(pid(0, 0), 1)
-            sleep(0.03)
-`
-	frameEvery = 250 * time.Millisecond
 	// mostLoss is what the manual promises. A later copy may give up to mostSetback less, since it is cut at a verified epoch if that is so near its end.
 	mostLoss, mostSetback = 10 * time.Second, 4 * time.Second
+	// About so many of an archive's states are restored.
+	copiesRestored = 12
 )
 
-// film is a run in which one data lane stalls and returns, as its archivers saw it.
-type film struct {
-	*world
-	job         *clientJob
-	stalled     model.LaneID
-	from, until time.Duration
-	// silenced has the lane take no input, leave no tail and never return.
-	silenced bool
-	frames   []frame
-	packs    filmedPacks
+// backup is the archive of a film.
+type backup struct {
+	*film
+	t       *testing.T
+	objects *store.Memory
+	lineage string
+	// The store answers in roundTrip, but refuses everything from downFrom until downUntil.
+	roundTrip, downFrom, downUntil time.Duration
+	copies                         []archiveCopy
 }
 
-// frame has each lane's count of committed entries, and what one replica's log has after those.
-type frame struct {
-	at        time.Duration
-	sealed    model.Time
-	committed []int
-	unsure    [][][]byte
-}
-
-// filmStall draws the phase of the stall against checkpoints and segments.
-func filmStall(seed uint64, silenced bool) *film {
-	var w *world
-	for draw := seed << 16; ; draw++ {
-		w = newWorld(draw, nil)
-		w.calm, w.rules, w.unflooded = true, rules.Latest(), true
-		w.tune = func(s *lane.Settings) {
-			s.Epoch, s.CheckpointEvery = 40*time.Millisecond, w.between(2*time.Second, 20*time.Second)
-		}
-		if w.start(); len(w.topology.Lanes) > 2 && !w.reshapes() && !w.grows() && !w.repairs() && !upgrades(draw) && w.workerMemory() == 0 {
-			break
-		}
-	}
-	lanes := len(w.topology.Lanes) - 1
-	f := &film{world: w, stalled: model.LaneID(1 + w.rand.IntN(lanes)), from: w.between(8*time.Second, 18*time.Second), silenced: silenced, packs: filmedPacks{}}
-	f.until = f.from + w.between(12*time.Second, 26*time.Second)
-	w.tamper = append(w.tamper, func(from, to actor.Addr, _ any) bool {
-		within := from.Port == actor.LanePort(f.stalled) && to.Port == from.Port && from.Node != to.Node
-		return !within || w.net.Now() < f.from || w.net.Now() >= f.until
-	})
-	source, parts, end := ringOfLanes, lanes, f.until+mostLoss
-	if silenced {
-		source, parts, end, w.client.finishing = chime, lanes, f.until-frameEvery, true
-	}
-	w.net.After(time.Second, func() {
-		w.client.submitProgram(compileUnder(w.rules, "lanes.star", []byte(source)), &reprisev1.JobSpec{Parts: uint32(parts), ArgsJson: fmt.Sprintf(`{"parts": %d}`, parts)})
-		f.job = w.client.jobs[len(w.client.jobs)-1]
-		f.job.ending, w.client.spared = true, append(w.client.spared, f.job)
-	})
-	if w.net.Run(f.from / 2); silenced {
-		// The first part takes inputs.
-		f.stalled = model.CellOf(model.JobID(f.job.job.Id), 1+w.rand.IntN(lanes-1), lanes).Lane()
-	}
-	for w.net.Now() < end {
-		w.net.Run(frameEvery)
-		f.shoot()
-	}
-	return f
-}
-
-func (f *film) shoot() {
-	for _, m := range f.journals {
-		f.journal.compare(m)
-	}
-	now := frame{at: f.net.Now(), sealed: f.journal.ledgers[model.ControlLane].Seal.Time}
-	for id, entries := range f.journal.entries {
-		var longest [][]byte
-		for _, m := range f.journals {
-			var unsure [][]byte
-			if log, id := m.running.Log(), model.LaneID(id); m.compared[id] == uint64(len(entries)) {
-				for entry := range log.Range(id, uint64(len(entries))+1, log.Last(id)+1) {
-					unsure = append(unsure, entry.Data)
-				}
-			}
-			if len(unsure) > len(longest) {
-				longest = unsure
-			}
-		}
-		now.committed, now.unsure = append(now.committed, len(entries)), append(now.unsure, longest)
-	}
-	for _, c := range f.journal.lasting {
-		for _, pack := range c.Layout.Packs {
-			for _, m := range f.journals {
-				if !f.packs.Has(pack) && m.packs(c.lane).Has(pack) {
-					f.packs[packs.IDOf(pack)], _ = m.packs(c.lane).Read(packs.Whole(pack))
-				}
-			}
-		}
-	}
-	f.frames = append(f.frames, now)
-}
-
-type filmedPacks map[packs.ID][]byte
-
-func (p filmedPacks) Has(pack *journalpb.Pack) bool { return p[packs.IDOf(pack)] != nil }
-
-func (p filmedPacks) Read(_ context.Context, r packs.Range) ([]byte, error) {
-	if !p.Has(r.Pack) {
-		return nil, packs.ErrLost
-	}
-	return p[packs.IDOf(r.Pack)][r.Offset:][:r.Size], nil
-}
-
-// filmedLog is a replica's at the latest frame. Its term grows when the stall ends.
-type filmedLog struct {
-	entries atomic.Pointer[[][]byte]
-	term    atomic.Uint64
-}
-
-func (l *filmedLog) Last(model.LaneID) uint64                  { return uint64(len(*l.entries.Load())) }
-func (l *filmedLog) Term(model.LaneID, uint64) (uint64, error) { return l.term.Load() + 1, nil }
-
-func (l *filmedLog) Range(_ model.LaneID, lo, hi uint64) iter.Seq2[wal.Entry, error] {
-	entries := *l.entries.Load()
-	return func(yield func(wal.Entry, error) bool) {
-		for lo < hi && lo <= uint64(len(entries)) && yield(wal.Entry{Index: lo, Data: entries[lo-1]}, nil) {
-			lo++
-		}
-	}
-}
-
-// archiveCopy is what a loss of the site leaves.
+// archiveCopy is what a loss of the site leaves, up to the moment of its frame.
 type archiveCopy struct {
 	frame
 	objects map[string][]byte
+	// gave is how far each lane was restored from it.
+	gave []time.Time
 }
 
-// archive plays the film to archivers, and returns a copy of each state that the archive has after the stall begins.
-func (f *film) archive(t *testing.T) (copies []archiveCopy) {
-	objects, release := store.NewMemory()
-	defer release()
-	objects.SetRoundTrip(f.between(time.Millisecond, 30*time.Millisecond))
+// filmedJournal is a node's at the latest frame.
+type filmedJournal struct {
+	*historytest.Journal
+	topology atomic.Pointer[journalpb.Topology]
+}
+
+func (j *filmedJournal) Topology() *journalpb.Topology { return j.topology.Load() }
+
+// filmedCluster is a lineage that has seen its archive.
+type filmedCluster string
+
+const filmedID = "filmed"
+
+func (c filmedCluster) Name() *journalpb.ClusterName {
+	return &journalpb.ClusterName{Id: filmedID, Lineage: string(c)}
+}
+func (filmedCluster) Blank() bool                        { return false }
+func (filmedCluster) Owns(*journalpb.ClusterName) bool   { return true }
+func (filmedCluster) HasArchive() bool                   { return true }
+func (filmedCluster) NoteArchive()                       {}
+func (filmedCluster) Origin() *historypb.Origin          { return nil }
+func (filmedCluster) NoteOrigin(*historypb.Origin) error { return nil }
+
+// foundArchive returns the store of a new cluster, and its lineage.
+func foundArchive(t *testing.T) (*store.Memory, string) {
+	objects, lineage := newStore(t, nil), archive.NewLineage(rand.NewChaCha8([32]byte{}))
+	kept, err := archive.Open(objects.Location())
+	if err == nil {
+		err = kept.Begin(t.Context(), filmedCluster(lineage).Name(), &historypb.Origin{Founded: true})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return objects, lineage
+}
+
+func roomyDisk() *disk.Mem {
+	files := disk.NewMem(1)
+	files.SetCapacity(1 << 40)
+	return files
+}
+
+func newStore(t *testing.T, objects map[string][]byte) *store.Memory {
+	made, release := store.NewMemory()
+	t.Cleanup(release)
+	made.SetObjects(objects)
+	return made
+}
+
+// archive plays the film to archivers, and keeps a copy of each state that the store has after the stall begins.
+func (f *film) archive(t *testing.T, objects *store.Memory, lineage string) *backup {
+	b := &backup{film: f, t: t, objects: objects, lineage: lineage}
+	b.roundTrip = f.between(time.Millisecond, pick(f.net.Rand(), 30*time.Millisecond, 200*time.Millisecond))
+	if !f.silenced && f.net.Rand().IntN(3) == 0 {
+		b.downFrom = max(pick(f.net.Rand(), f.from, f.until)+f.between(-12*time.Second, 4*time.Second), f.frames[0].at)
+		b.downUntil = b.downFrom + f.between(time.Second, 12*time.Second)
+	}
+	t.Logf("under semantics %d until %v, lane %d stalls from %v until %v; the store takes %v, and is down from %v until %v",
+		f.rules.Version(), f.finalizeAt, f.stalled, f.from, f.until, b.roundTrip, b.downFrom, b.downUntil)
+	objects.SetRoundTrip(b.roundTrip)
+	defer objects.SetRoundTrip(0)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	journal, logs, played := historytest.NewJournal(f.topology), make([]filmedLog, len(f.topology.Lanes)), make([]int, len(f.topology.Lanes))
-	for id, config := range f.topology.Lanes {
-		kept, err := archive.Open(objects.Location())
-		if err != nil {
-			t.Fatal(err)
-		}
-		logs[id].entries.Store(new([][]byte))
-		files, first := disk.NewMem(1), (len(config.Replicas)-id%len(config.Replicas))%len(config.Replicas)
-		files.SetCapacity(1 << 40)
-		a := &archive.Archiver{
-			Archive: kept, Self: model.NodeID(config.Replicas[first]), KeepLocal: 1 << 62, Log: &logs[id],
-			Index: index.New(index.Config{Lane: model.LaneID(id), Journal: journal, FS: files, Log: slog.New(slog.DiscardHandler), Packs: f.packs, Archive: kept}),
-		}
-		if f.silenced {
-			a.Log = nil
-		}
+	first := f.frames[0].topology
+	journal, logs, played := &filmedJournal{Journal: historytest.NewJournal(first)}, make([]filmedLog, len(first.Lanes)), make([]int, len(first.Lanes))
+	journal.topology.Store(first)
+	archivers := make([]*archive.Archiver, len(first.Lanes))
+	for id := range archivers {
+		played[id] = int(f.bases[id].Index)
+		logs[id].entries.Store(new(f.entries[id][:played[id]]))
+		journal.Append(model.LaneID(id), f.entries[id][:played[id]]...)
+		journal.Compact(model.LaneID(id), f.bases[id].Index)
+		archivers[id] = b.newArchiver(journal, model.LaneID(id), &logs[id], archivers)
+	}
+	for _, a := range archivers {
 		running.Go(func() { a.Index.Run(ctx) })
 		running.Go(func() { a.Run(ctx) })
 	}
 	for _, now := range f.frames {
-		for id, entries := range f.journal.entries {
-			if logs[id].entries.Store(new(slices.Concat(entries[:now.committed[id]], now.unsure[id]))); now.at > f.until {
+		if objects.SetFault(nil); b.downFrom <= now.at && now.at < b.downUntil {
+			objects.SetFault(func(string, bool) (bool, error) { return false, errors.New("the store is down") })
+		}
+		journal.topology.Store(now.topology)
+		for id, entries := range f.entries {
+			if logs[id].entries.Store(new(append(slices.Clip(entries[:now.committed[id]]), now.unsure[id]...))); now.at > f.until {
 				logs[id].term.Store(1)
 			}
 			journal.Append(model.LaneID(id), entries[played[id]:now.committed[id]]...)
 		}
 		played = now.committed
 		time.Sleep(frameEvery)
-		held := objects.Objects()
-		if now.at > f.from && (len(copies) == 0 || !maps.EqualFunc(held, copies[len(copies)-1].objects, slices.Equal)) {
-			copies = append(copies, archiveCopy{now, held})
+		if held, last := objects.Objects(), len(b.copies)-1; last >= 0 && maps.EqualFunc(held, b.copies[last].objects, slices.Equal) {
+			b.copies[last].frame = now
+		} else if now.at > f.from {
+			b.copies = append(b.copies, archiveCopy{frame: now, objects: held})
 		}
 	}
-	return copies
+	objects.SetFault(nil)
+	return b
+}
+
+// newArchiver returns that of the replica which is first in turn. all has every lane's by the time that it runs.
+func (b *backup) newArchiver(journal history.Journal, id model.LaneID, log archive.Log, all []*archive.Archiver) *archive.Archiver {
+	kept, err := archive.OpenLineage(b.objects.Location(), b.lineage)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	if kept.ReadFor(filmedCluster(b.lineage)); b.silenced {
+		log = nil
+	}
+	replicas, base := journal.Topology().Lanes[id].Replicas, func(model.LaneID) wal.Snapshot { return b.bases[id] }
+	return &archive.Archiver{
+		Archive: kept, Self: model.NodeID(replicas[(len(replicas)-int(id)%len(replicas))%len(replicas)]), KeepLocal: 1 << 62, Log: log, Snapshot: base, Cluster: filmedCluster(b.lineage),
+		Index: index.New(index.Config{Lane: id, Journal: journal, FS: roomyDisk(), Log: slog.New(slog.DiscardHandler), Packs: b.packs, Archive: kept, Snapshot: base}),
+		Await: func(ctx context.Context, epoch model.Epoch) (history.Head, error) {
+			for ctx.Err() == nil && all[model.ControlLane].Index.Status().Position.ChainedEpoch < uint64(epoch) {
+				history.Sleep(ctx, frameEvery)
+			}
+			return history.Head{}, ctx.Err()
+		},
+	}
+}
+
+// isPromised reports whether a restore from that moment may lose only mostLoss of a lane.
+func (b *backup) isPromised(at time.Duration, id model.LaneID) bool {
+	const retry = 3 * time.Second
+	// A backlog takes a dozen requests for each segment, and more for its checkpoints.
+	caughtUp := func(from, until time.Duration) time.Duration {
+		return until + retry + 30*b.roundTrip*(1+(until-from)/(5*time.Second))
+	}
+	switch {
+	case at < b.begun+mostLoss, b.inherited > 0 && at < caughtUp(b.begun-b.inherited, max(b.begun, b.downUntil)):
+		return false
+	case b.downUntil > 0 && b.downFrom <= at && at < caughtUp(b.downFrom, b.downUntil):
+		return false
+	case !b.rules.ArchivesUnverified() && at < caughtUp(min(b.from, b.finalizeAt), max(b.finalizeAt, b.downUntil))+mostLoss:
+		return false
+	}
+	return id != b.stalled || at >= b.until+mostLoss
+}
+
+// restoreNode fills a disk from one store, for a cluster that has another.
+func (b *backup) restoreNode(from, to *store.Memory, founding *journalpb.Topology, node model.NodeID, files disk.FS) (restore.End, error) {
+	return restore.Node(b.t.Context(), restore.Options{
+		From: from.Location(), Archive: to.Location(), Topology: founding, Node: node, FS: files, Cluster: filmedID, Finalize: true, Log: slog.New(slog.DiscardHandler),
+	})
+}
+
+func (b *backup) founding(journals int) *journalpb.Topology {
+	first := b.frames[0].topology
+	return lane.FirstTopology(first.Nodes[:journals], len(first.Lanes)-1, journals, b.rules)
 }
 
 // restore returns how far each lane is restored from a copy. Its logs must be readable, and bear that out.
-func (f *film) restore(t *testing.T, c archiveCopy) (ends []time.Time) {
-	old, release := store.NewMemory()
-	defer release()
-	own, releaseOwn := store.NewMemory()
-	defer releaseOwn()
-	old.SetObjects(c.objects)
-	files, nodes := disk.NewMem(1), f.topology.Nodes[:1]
-	files.SetCapacity(1 << 40)
-	end, err := restore.Node(t.Context(), restore.Options{
-		From: old.Location(), Archive: own.Location(), Topology: lane.FirstTopology(nodes, len(c.committed)-1, 1, f.rules), Node: model.NodeID(nodes[0].Id), FS: files,
-	})
-	if err != nil {
+func (b *backup) restore(c archiveCopy) (ends []time.Time) {
+	t, files, founding := b.t, roomyDisk(), b.founding(1)
+	end, err := b.restoreNode(newStore(t, c.objects), newStore(t, nil), founding, model.NodeID(founding.Nodes[0].Id), files)
+	// An outage may leave nothing yet, or some lanes far behind the others.
+	if (errors.Is(err, archive.ErrEmpty) || errors.Is(err, archive.ErrPartial)) && !b.isPromised(c.at, model.ControlLane) {
+		return nil
+	} else if err != nil {
 		t.Fatalf("the copy of %v: %v", c.at, err)
 	}
 	log, err := wal.Open(files, wal.Options{})
@@ -279,6 +260,86 @@ func (f *film) restore(t *testing.T, c archiveCopy) (ends []time.Time) {
 	return ends
 }
 
+// judge restores some of the copies, and returns one of those that gave a history, or nil. least is what an earlier restore has given.
+func (b *backup) judge(least []time.Time) (drawn *archiveCopy) {
+	most, restored := make([]time.Time, len(b.entries)), 0
+	copy(most, least)
+	began := time.Unix(0, int64(b.frames[slices.IndexFunc(b.frames, func(f frame) bool { return f.at > b.from })].sealed))
+	for i, c := range b.copies {
+		if i < len(b.copies)-1 && b.net.Rand().IntN(len(b.copies)) >= copiesRestored {
+			continue
+		}
+		ends := b.restore(c)
+		for id, end := range ends {
+			lost, stalled := time.Unix(0, int64(c.sealed)).Sub(end), model.LaneID(id) == b.stalled
+			// The stalled lane has no inputs in the stall, however many of its epochs are made again.
+			if stalled && end.After(began) && !b.isPromised(c.at, b.stalled) && !most[id].After(began) {
+				end = began
+			}
+			if lost > mostLoss && b.isPromised(c.at, model.LaneID(id)) {
+				b.t.Errorf("the copy of %v loses %v of lane %d", c.at, lost, id)
+			} else if less := most[id].Sub(end); less > mostSetback {
+				b.t.Errorf("the copy of %v restores %v less of lane %d than an earlier one", c.at, less, id)
+			}
+			if b.copies[i].gave = append(b.copies[i].gave, end); end.After(most[id]) {
+				most[id] = end
+			}
+		}
+		if ends != nil {
+			if restored++; b.net.Rand().IntN(restored) == 0 {
+				drawn = &b.copies[i]
+			}
+		}
+	}
+	return drawn
+}
+
+// backUp archives a film and judges that, in simulated time. No simulated worker may run there.
+func (f *film) backUp(t *testing.T, objects *store.Memory, lineage string, least []time.Time) (b *backup, drawn *archiveCopy) {
+	synctest.Test(t, func(t *testing.T) {
+		b = f.archive(t, objects, lineage)
+		drawn = b.judge(least)
+	})
+	b.t = t
+	return b, drawn
+}
+
+// goOnFrom runs a cluster that is restored from a copy, and returns its archive.
+func (b *backup) goOnFrom(c *archiveCopy) *backup {
+	t, old, own, founding := b.t, newStore(b.t, c.objects), newStore(b.t, nil), b.founding(3)
+	t.Logf("a cluster is restored from the copy of %v", c.at)
+	second := filmRestored(t, b.net.Rand().Uint64(), c.at+time.Second, founding, func(n *simnet.Node) {
+		n.Disk().SetCapacity(1 << 40)
+		if _, err := b.restoreNode(old, own, founding, n.ID(), n.Disk()); err != nil {
+			t.Fatal(err)
+		}
+	})
+	kept, at, err := archive.OpenAt(t.Context(), own.Location(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer kept.Close()
+	next, _ := second.backUp(t, own, at.Lineage, c.gave)
+	return next
+}
+
+// replay derives every hash of the archive again, through its ancestors' too.
+func (b *backup) replay() {
+	ctx := b.t.Context()
+	archived, err := keeper.OpenArchiveOn(ctx, b.objects.Location(), roomyDisk(), nil)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	defer archived.Close()
+	if _, err := restore.Check(ctx, archived, roomyDisk()); err != nil {
+		b.t.Errorf("the check of the archive: %v", err)
+	}
+	report, err := replay.Grid(ctx, archived.Source(), replay.Options{Workers: 1, Through: archived.End})
+	if err != nil || report.Divergence != nil || report.EpochsVerified != uint64(archived.End) {
+		b.t.Errorf("the replay: %+v, %v", report, err)
+	}
+}
+
 func TestEachCopyOfAnArchiveRestoresTheLanesBesideAStall(t *testing.T) {
 	t.Parallel()
 	restoreStalls(t, false)
@@ -293,30 +354,12 @@ func restoreStalls(t *testing.T, silenced bool) {
 	for seed := *firstStall; seed < *firstStall+*stalls; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			f := filmStall(seed, silenced)
-			if len(f.result.Violations) > 0 || f.job.job.GetState() != reprisev1.JobState_JOB_STATE_RUNNING {
-				t.Fatal(f.result.Violations, f.job.job)
+			objects, lineage := foundArchive(t)
+			b, c := filmStall(t, seed, silenced).backUp(t, objects, lineage, nil)
+			if c != nil && seed%2 == 0 && !t.Failed() {
+				b = b.goOnFrom(c)
 			}
-			t.Logf("lane %d stalls from %v until %v", f.stalled, f.from, f.until)
-			synctest.Test(t, func(t *testing.T) {
-				most, copies := make([]time.Time, len(f.topology.Lanes)), f.archive(t)
-				for _, c := range copies {
-					for id, end := range f.restore(t, c) {
-						// The stalled lane has no inputs in the stall, however many of its epochs are made again.
-						if began := time.Unix(0, int64(copies[0].sealed)); model.LaneID(id) == f.stalled && end.After(began) {
-							end = began
-						}
-						if lost := time.Unix(0, int64(c.sealed)).Sub(end); lost > mostLoss && model.LaneID(id) != f.stalled {
-							t.Errorf("the copy of %v loses %v of lane %d", c.at, lost, id)
-						} else if less := most[id].Sub(end); less > mostSetback {
-							t.Errorf("the copy of %v restores %v less of lane %d than an earlier one", c.at, less, id)
-						}
-						if end.After(most[id]) {
-							most[id] = end
-						}
-					}
-				}
-			})
+			b.replay()
 		})
 	}
 }

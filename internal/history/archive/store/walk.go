@@ -24,8 +24,13 @@ type Visit = func(name string, size func() int64)
 func (*bucket) Width() int { return readsAtOnce }
 func (*folder) Width() int { return readsAtOnce }
 
-// Width implements Store. A simulator draws its faults call by call, so their order must not vary.
-func (*Memory) Width() int { return 1 }
+// Width implements Store. A simulator draws its faults call by call, so their order must not vary, unless it stands for a distant bucket.
+func (m *Memory) Width() int {
+	if m.roundTrip.Load() > 0 {
+		return readsAtOnce
+	}
+	return 1
+}
 
 func (b *bucket) Walk(ctx context.Context, prefix, from string, visit Visit) error {
 	options := &blob.ListOptions{Prefix: prefix, Delimiter: "/", BeforeList: func(as func(any) bool) error {

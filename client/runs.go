@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"google.golang.org/protobuf/proto"
@@ -30,14 +31,13 @@ func (c *Client) Search(ctx context.Context, where ...string) iter.Seq2[*reprise
 	}
 }
 
-// Amend changes a job's tags, or whom it is shared with. It names the revision itself, so that no slow attempt can undo a later change.
-func (c *Client) Amend(ctx context.Context, change *reprisev1.AmendJobRequest) (*reprisev1.Job, error) {
-	job, _, err := c.AmendAndTell(ctx, change)
-	return job, err
-}
+// ErrUnarchived follows an unshare, a hold or a revocation that a restore would undo, since the archive is down.
+var ErrUnarchived = errors.New("the change is in force, but is not confirmed: it has not reached the archive, so a recovery or a restore would undo it; repeat it once the archive is back")
 
-// AmendAndTell is Amend, and also reports if the archive has no word yet of an unshare or a hold. Until it has, a recovery or a restore would undo that.
-func (c *Client) AmendAndTell(ctx context.Context, change *reprisev1.AmendJobRequest) (job *reprisev1.Job, unarchived bool, err error) {
+// Amend changes a job's tags, or whom it is shared with. It names the revision itself, so that no slow attempt can undo a later change.
+// With ErrUnarchived it also returns the changed job.
+func (c *Client) Amend(ctx context.Context, change *reprisev1.AmendJobRequest) (job *reprisev1.Job, err error) {
+	var unarchived bool
 	job, err = c.hold(change.Job).do(ctx, func(ctx context.Context) (*reprisev1.Job, error) {
 		for revision := change.GetRevision(); ; {
 			attempt := proto.CloneOf(change)
@@ -49,7 +49,10 @@ func (c *Client) AmendAndTell(ctx context.Context, change *reprisev1.AmendJobReq
 			revision = response.Job.Revision
 		}
 	})
-	return job, unarchived, err
+	if err == nil && unarchived && (len(change.Unshare) > 0 || change.GetHold()) {
+		err = ErrUnarchived
+	}
+	return job, err
 }
 
 // Source returns a job's Starlark program, or its Python script.

@@ -4539,7 +4539,9 @@ func (x *RevokeTokenRequest) GetReplaces() string {
 }
 
 type RevokeTokenResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revocation is in force, but the archive has no word of it yet, so a recovery or a restore would undo it. Do not take it for saved.
+	Unarchived    bool `protobuf:"varint,1,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4572,6 +4574,13 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
 	return file_reprise_v1_api_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *RevokeTokenResponse) GetUnarchived() bool {
+	if x != nil {
+		return x.Unarchived
+	}
+	return false
 }
 
 // Device time that a project's members may book in each period.
@@ -5629,8 +5638,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1b\n" +
 	"\tfree_name\x18\x03 \x01(\bR\bfreeName\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\tR\breplaces\"\x15\n" +
-	"\x13RevokeTokenResponse\"\xa7\x01\n" +
+	"\breplaces\x18\x04 \x01(\tR\breplaces\"5\n" +
+	"\x13RevokeTokenResponse\x12\x1e\n" +
+	"\n" +
+	"unarchived\x18\x01 \x01(\bR\n" +
+	"unarchived\"\xa7\x01\n" +
 	"\x05Quota\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x127\n" +

@@ -130,7 +130,7 @@ type AmendJobResponse struct {
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The change does not stand, as the job has another revision. Ask again with that one.
 	Stale bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
-	// The change is in force, but the archive has no word of it yet. Until it has, a recovery or a restore would undo it.
+	// The change is in force, but the archive has no word of it yet. Until it has, a recovery or a restore would undo it. Do not take it for saved.
 	Unarchived    bool `protobuf:"varint,3,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -23,6 +23,8 @@ const (
 	noticesEvery, mendNoticesEvery = 500 * time.Millisecond, 10 * time.Second
 	// archiveWait is how long a round of notices is waited for.
 	archiveWait = 2 * time.Second
+	// confirmWait is how much longer a revocation waits, before it is called unarchived.
+	confirmWait = 3 * time.Second
 	// outOfTouchAfter this long without a new epoch, a node looks to the archive for what its peers cannot tell it.
 	outOfTouchAfter = 1200 * time.Millisecond
 )
@@ -39,6 +41,8 @@ type notices struct {
 	rounds chan chan struct{}
 	// read says that the archive's notices have been taken.
 	read atomic.Bool
+	// asked counts the rounds that have been waited for, and posted is that count at the start of the last that succeeded.
+	asked, posted atomic.Uint64
 	// researchers has their revoked tokens by id, which the book does not keep. Only a recovery needs them.
 	researchers sync.Map
 }
@@ -104,12 +108,22 @@ func (n *notices) awaitRound() {
 	if n.rounds == nil {
 		return
 	}
+	n.asked.Add(1)
 	done, giveUp := make(chan struct{}), time.After(archiveWait)
 	select {
 	case n.rounds <- done:
 		awaitClosed(done, giveUp)
 	case <-giveUp:
 	}
+}
+
+// Unarchived implements access.Memory.
+func (n *notices) Unarchived() bool {
+	due := n.asked.Load()
+	for end := time.Now().Add(confirmWait); n.posted.Load() < due && time.Now().Before(end); {
+		time.Sleep(noticesEvery / 10)
+	}
+	return n.posted.Load() < due
 }
 
 func awaitClosed(done <-chan struct{}, giveUp <-chan time.Time) {
@@ -169,10 +183,16 @@ func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func()
 				n.read.Store(true)
 			}
 		}
-		_ = board.Post(ctx, n.own())
+		n.post(func() error { return board.Post(ctx, n.own()) })
 		if close(done); time.Since(mended) > mendNoticesEvery {
 			_, mended = board.Mend(ctx), time.Now()
 		}
+	}
+}
+
+func (n *notices) post(all func() error) {
+	if asked := n.asked.Load(); all() == nil {
+		n.posted.Store(asked)
 	}
 }
 

@@ -51,6 +51,8 @@ type Memory interface {
 	Share()
 	// Post tells the archive of a researcher's token that has been revoked. It does not wait for long.
 	Post(*journalpb.Token)
+	// Unarchived reports whether the archive lacks some of what Share and Post were to tell it, even after a few seconds more.
+	Unarchived() bool
 }
 
 // Tokens is a node's copy of the grid's tokens. It is safe for concurrent use.
@@ -141,6 +143,14 @@ func (t *Tokens) Revoked(ctx context.Context, token *journalpb.Token) {
 	if token.Operator {
 		t.Spread(ctx)
 	}
+}
+
+// Unarchived follows Revoked, and reports whether a restore would undo a revocation.
+func (t *Tokens) Unarchived() bool {
+	t.mu.Lock()
+	memory := t.memory
+	t.mu.Unlock()
+	return memory != nil && memory.Unarchived()
 }
 
 // Bootstrap returns the configured token as the grid would hold it, or nil if there is none.

@@ -75,8 +75,9 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 		return nil, err
 	}
 	amended, err := g.amendStudy(ctx, &amending{req: req})
+	// Scripts go on while the archive is down.
 	if unposted := g.outbox.flush(ctx, req); amended != nil {
-		amended.Unarchived = unposted
+		amended.Unarchived = unposted && access.CallerOf(ctx).Job == 0
 	}
 	return amended, err
 }

@@ -17,9 +17,9 @@ import (
 // A recovery, a rewind or a restore may give up an amendment. So the archive is told of each that takes access away or turns a hold.
 
 const (
-	// noticeWait is how long a request waits for notices to be posted, or to be heeded.
-	noticeWait  = 2 * time.Second
-	noticeRetry = 500 * time.Millisecond
+	// noticeWait is how long a request waits for notices to be dated or heeded, and postWait for them to be posted.
+	noticeWait, postWait  = 2 * time.Second, 5 * time.Second
+	noticeRetry, postPoll = 500 * time.Millisecond, 2 * time.Millisecond
 	// Notices beyond mostUnposted bytes are dropped while the archive is down. Each counts for noticeBytes more than its size.
 	mostUnposted, noticeBytes = 64 << 20, 256
 )
@@ -33,12 +33,11 @@ type outbox struct {
 	bytes   int
 	// posted counts those that have left.
 	posted int
-	// tried is closed after the next attempt. Once a request has waited for that in vain, none does until one succeeds.
-	tried   chan struct{}
+	// overdue says that a request has waited in vain. None then waits long, until an attempt succeeds.
 	overdue bool
 }
 
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1), tried: make(chan struct{})} }
+func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
 
 func submissionOf(job *reprisev1.Job) uint64 { return uint64(job.SubmittedAt.AsTime().UnixNano()) }
 
@@ -81,24 +80,22 @@ func (o *outbox) flush(ctx context.Context, req *reprisev1.AmendJobRequest) (unp
 		return false
 	}
 	o.mu.Lock()
-	tried, due, waits := o.tried, o.posted+len(o.waiting), len(o.waiting) > 0 && !o.overdue
-	o.mu.Unlock()
-	if o.rouse(); waits {
-		endTurn(ctx)
-		o.await(tried)
+	due, patience := o.posted+len(o.waiting), postWait
+	if o.overdue {
+		patience = noticeRetry
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.posted < due
-}
-
-func (o *outbox) await(tried <-chan struct{}) {
-	select {
-	case <-tried:
-	case <-time.After(noticeWait):
+	o.mu.Unlock()
+	o.rouse()
+	for giveUp := time.Now().Add(patience); ; history.Sleep(ctx, postPoll) {
 		o.mu.Lock()
-		o.overdue = len(o.waiting) > 0
+		unposted = o.posted < due
+		isOver := !unposted || time.Now().After(giveUp)
+		o.overdue = o.overdue || unposted && isOver
 		o.mu.Unlock()
+		if isOver || ctx.Err() != nil {
+			return unposted
+		}
+		endTurn(ctx)
 	}
 }
 
@@ -115,10 +112,8 @@ func among(names, others []string) []string {
 
 func (o *outbox) post(ctx context.Context, to func(context.Context, []archive.Amendment) error) (err error) {
 	o.mu.Lock()
-	batch, bytes, tried := o.waiting, o.bytes, o.tried
-	o.tried = make(chan struct{})
+	batch, bytes := o.waiting, o.bytes
 	o.mu.Unlock()
-	defer close(tried)
 	if len(batch) > 0 {
 		err = to(ctx, batch)
 	}

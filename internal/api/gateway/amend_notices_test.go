@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -9,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/history/archive"
 	"github.com/reprise-grid/reprise/internal/journal/history"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A recovery or a restore forgets the change, unless the archive has its notice.
@@ -41,20 +42,18 @@ func TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived(t *testing.T) {
 	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{SharedWith: []string{"bob"}}})).Id
 	unshare := &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}}
 	for change, want := range map[*reprisev1.AmendJobRequest]bool{unshare: true, {Job: job, Hold: new(true)}: true, {Job: job, Tags: map[string]string{"a": "b"}}: false} {
-		if _, unarchived, err := c.operator.AmendAndTell(ctx, change); unarchived != want || err != nil {
-			t.Errorf("%v lacks its notice: %t, %v", change, unarchived, err)
+		if job, err := c.operator.Amend(ctx, change); job == nil || errors.Is(err, client.ErrUnarchived) != want {
+			t.Errorf("%v gives %v, %v", change, job, err)
 		}
 	}
 	isBack.Store(true)
 	eventually(t, "the notice", func() bool {
-		_, unarchived, err := c.operator.AmendAndTell(ctx, unshare)
-		return !unarchived && err == nil
+		_, err := c.operator.Amend(ctx, unshare)
+		return err == nil
 	})
 }
 
-// A warning does not keep the change.
 func TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived(t *testing.T) {
-	knownbug.Fails(t, "it succeeds, though no archive has word of it")
 	broken := filepath.Join(t.TempDir(), "archive")
 	must(0, os.WriteFile(broken, nil, 0o600))
 	c, ctx := startClusterWith(t, nil, nil, func(c *testCluster) { c.archive = broken }), t.Context()

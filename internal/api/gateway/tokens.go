@@ -233,7 +233,7 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 			err = g.control(ctx, controls...)
 		}
 	}
-	return respond(&reprisev1.RevokeTokenResponse{}, err)
+	return respond(&reprisev1.RevokeTokenResponse{Unarchived: err == nil && g.tokens.Unarchived()}, err)
 }
 
 // versionOfUser changes when a user gets a token. To revoke one does not change it, so a retry can finish what an attempt has begun.

@@ -58,11 +58,9 @@ func amendingCommand(command *cobra.Command, change func(ctx context.Context, r 
 		if err := change(ctx, r, request, words); err != nil {
 			return err
 		}
-		job, unarchived, err := r.api.AmendAndTell(ctx, request)
+		job, err := r.api.Amend(ctx, request)
 		if err != nil {
 			return err
-		} else if unarchived {
-			r.note("The change is in force, but has not reached the archive, so a recovery or a restore would undo it. Repeat it once the archive is back.")
 		}
 		return r.showJob(job)
 	}))

@@ -58,8 +58,10 @@ func newTokenRevokeCommand() *cobra.Command {
 		id := strings.Join(args, "")
 		if (id == "") == (user == "") {
 			return errors.New("give either a token's id or --user; `reprise token list` shows both")
-		} else if _, err := client.Call(ctx, r.api, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: id, User: user, FreeName: free}); err != nil {
+		} else if revoked, err := client.Call(ctx, r.api, client.API.RevokeToken, &reprisev1.RevokeTokenRequest{Id: id, User: user, FreeName: free}); err != nil {
 			return err
+		} else if revoked.Unarchived {
+			return client.ErrUnarchived
 		} else if user != "" {
 			return r.result(object("user", user, "revoked", true), "No token of "+cell(user)+" is valid now, and their schedules have ended. Their other jobs go on.")
 		}

@@ -156,7 +156,8 @@ func (b *Board) Post(ctx context.Context, own Notices) error {
 		}
 		b.take(name, stored)
 	}
-	return b.dropLapsed(ctx)
+	_ = b.dropLapsed(ctx) // The next call tries again, and no notice is the less posted.
+	return nil
 }
 
 // dropLapsed deletes one notice at a time, so that a revocation never waits for many.

@@ -1,16 +1,16 @@
 """Changes a job's tags, or whom it is shared with."""
 
-import warnings
 from collections.abc import Callable, Iterable, Mapping
 
 from ._wire import Json
+from .errors import Unavailable
 
 Tags = Mapping[str, object] | Iterable[str]
 """Values are kept as text. A bare name has the value ""."""
 
 UNARCHIVED = (
-    "the change is in force, but has not reached the archive, so a recovery or a restore would undo it; "
-    "repeat it once the archive is back"
+    "the change is in force, but is not confirmed: it has not reached the archive, "
+    "so a recovery or a restore would undo it; repeat it once the archive is back"
 )
 
 
@@ -33,6 +33,6 @@ def amend(call: Callable[[Json], Json], change: Json, revision: int = 0) -> Json
     """Calls AmendJob until it has named the job's present revision, and returns that response."""
     while (response := call(change | {"revision": revision})).get("stale"):
         revision = int(response["job"].get("revision", 0))
-    if response.get("unarchived"):
-        warnings.warn(UNARCHIVED, stacklevel=4)
+    if response.get("unarchived") and (change.get("unshare") or change.get("hold")):
+        raise Unavailable("unavailable", UNARCHIVED)
     return response

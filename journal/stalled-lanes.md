@@ -28,7 +28,7 @@ All of this waits for semantics 6, since an earlier release would call such an a
 
 - A segment is archived when it closes. A log still lets it go only once it is hashed.
 - A chain that is over 32 epochs behind ends a segment after 5 s.
-- A replica of a data lane that has stood still for 2 s archives what its log has after the archive's last segment as a **tail**, with the files that its reachable holders name. That [needs nothing but the log](bugs/a-lone-replica-archived-no-tail.md). Each further tail of one segment waits twice as long.
+- A replica of a data lane that has stood still for 2 s archives what its log has after the archive's last segment as a **tail**, with the files that its reachable holders name. That [needs nothing but the log](bugs/a-lone-replica-archived-no-tail.md). Each further tail of one segment waits twice as long. A lane that returns [keeps its backlog in a tail](bugs/a-restore-ended-where-a-stall-did.md) too.
 - If lane 0 is archived for over 4 s past the verified epoch, the restore's first node writes every lane out, and cuts only what rests on a lost entry. The plan has each lane's end, so that all nodes build the same logs. A recovery that goes back to the archive does the same. Every job is set back, as after any restore, so no command runs again.
 
 A tail includes entries that are not known to be committed. A follower learns of a commit one message late, and by then its crossings may be stamped elsewhere. But the lane may later go on with other entries. So
@@ -85,8 +85,11 @@ The first node needs room for all lanes from their checkpoints, and runs the sen
 
 `TestAStalledLaneCostsTheOthersNoInput` stalls a busy, an empty and a ticking lane on real nodes. It wants every acknowledged message back, a ring that loses and repeats no hop, a job with a window terminated, balanced crossings and a clean replay.
 
-`TestEachCopyOfAnArchiveRestoresTheLanesBesideAStall` films a simulated cluster, with real checkpoints and calls between lanes, while a lane stalls and returns. It plays the film to real archivers in simulated time, and restores every
-state that their archive passes through. No sound lane may lose over 10 s, and no copy may give over 4 s less than an earlier one. `-first-stall` and `-stalls` choose the seeds.
-It does not start the restored cluster, and draws no switch, outage of the store or earlier restore.
+`TestEachCopyOfAnArchiveRestoresTheLanesBesideAStall` films a simulated cluster, with real checkpoints and calls between lanes, while a lane stalls and returns. A third of the runs have `finalize` within 6 s of the stall's start.
+It plays the film to real archivers in simulated time, beside a store of up to 0.2 s a request, which in a third of the runs is down near either end of the stall. It restores about a dozen of the states that the archive passes through.
+No sound lane may lose over 10 s at the last moment of a state, and no copy may give over 4 s less than an earlier one. Half of the runs then start a cluster from one of those copies, stall it within 10 s, and judge its archive in the same way.
+The last archive is checked and replayed from the founding. `TestALaneThatSendsByATimerIsMadeAgainThroughItsLastStamp` does the same for a lane that leaves no tail. `-first-stall` and `-stalls` choose the seeds.
+
+The bound of 10 s is not demanded in a cluster's first 10 s, or until an outage or a restored cluster's inherited segments have had 30 requests for each 5 s. Each lane has one archiver, and no files.
 
 The lineages' generator reaches this code in a few seeds of a thousand. Its checkpoints are noise, so there the remaking logs that it fails.

@@ -7,7 +7,7 @@
 **Cause.** The files were acknowledged sooner than the archive could take them.
 
 **Fix.** The holders archive a burst's small files at once, each from another place in the list, and acknowledge it when they are done. Until then no segment hears of it, and the client is told to wait, as for the pace. A segment then passes over what its node has seen archived.
-A burst is a claim of 16 small files or more, beyond 200 at once and 40 a second of its owner's. It does not wait if it will be done within 2 s, if the archive refuses it, or if that has taken no file for 8 s.
+A burst is a claim beyond [an allowance](a-large-file-held-back-a-lane.md). It does not wait if it will be done within 2 s, if the archive refuses it, or if that has taken no file for 8 s.
 
 | Rejected | Why |
 |---|---|
@@ -20,5 +20,3 @@ No format or message changes. A holder that restarts, or has the last release, l
 **Test.** `TestOneResearchersBurstOfSmallFilesHoldsBackNoSegment` and `TestABurstWaitsLittleForAnArchiveThatIsQuickOrDown`.
 
 **Cost.** Whoever saves thousands of files waits for the archive, and each holder reads each claim once. When the archive falls silent, a burst waits 8 s, once a minute.
-
-**Left.** Files that come a few at a time are only paced, and a file of gigabytes still holds back its segment while it is archived. `reprise cluster` reports either after 20 s.

@@ -16,7 +16,7 @@ A node's first answers wait up to 2 s for that, and the horizon does not move be
 
 **Test.** `TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem`, `TestAnUnshareOutlastsAmendmentsThatAreMadeWithoutTheArchive`, `TestARepeatedHoldMissesTheMembersThatALostMoveHasDeleted` and `TestACousinsUnshareAndHoldAreRepeatedOnceWhateverTheirRevision`. An independent tester (a model) showed that the first fix passed over a cousin's notices, and repeated an array's that had not been lost.
 
-**Cost.** Each `unshare`, `hold` and `unhold` waits for one write to the archive, for at most 2 s, and leaves a small object for good. Each new lineage reads them all once, and a restore copies them.
+**Cost.** Each `unshare`, `hold` and `unhold` waits for one write to the archive, for at most 5 s, and leaves a small object for good. Each new lineage reads them all once, and a restore copies them.
 
 **Limits.**
 

@@ -6,9 +6,18 @@
 
 **Cause.** The gateway waits 2 s for [the notice](a-recovery-undid-an-unshare-or-a-hold.md), and then answered alike whether or not it was posted.
 
-**Fix.** The answer has `unarchived`. The command prints a note, Python warns, and Go's `AmendAndTell` returns it. A repeated request posts the notice again, so it can be repeated until the warning ends.
-An error was rejected: the change is in force, clients would retry it without end, and taking access away must work while the archive is down.
+**Fix.** The change takes effect, but is not confirmed. The gateway waits up to 5 s for the archive, and its answer then has `unarchived`, as has that of a token's revocation. The command fails, Go returns `ErrUnarchived`, and Python raises `Unavailable`.
+A repeated request posts the notice again, and the node keeps trying by itself.
 
-**Test.** `TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived`.
+| Rejected | Why |
+|---|---|
+| A warning, which was the first fix | A program took the change for saved. |
+| An error from the server | Clients of the last release would repeat it without end, or stop where they used to work. |
+| To refuse the change itself | Taking access away must work while the archive is down. |
+| To keep the change through a restore | Only the archive is left then, and it has had no write since the change. A cluster in which nothing was unshared leaves the same archive. |
 
-**Left.** The change can still be lost, though no longer unannounced. A revocation of a token and a removal of a node do not say it.
+A script's own `hold` is not failed, since jobs go on while the archive is down.
+
+**Tests.** `TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived`, `TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived` and `TestARevocationIsUnarchivedUntilARoundAfterItSucceeds`.
+
+**Left.** Clients of the last release, a removal of a node, the revocation of a node's key and the demotion of someone to a reader still report success.

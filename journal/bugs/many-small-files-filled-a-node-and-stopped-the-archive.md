@@ -21,4 +21,4 @@ A holder also sees from an archiver's questions how late the segments are. Beyon
 | Two researchers add 100 files a second, at a round trip of 100 ms | The archive falls 105 s behind, and then gains. A third researcher never waits. |
 
 A first burst still delayed its lane's segment for as long as it took, so [it is now archived before it is acknowledged](a-burst-of-small-files-held-back-a-lane.md).
-The tests are `TestADistantArchiveKeepsUpWithOneResearchersSmallFiles` and `TestAnArchiveThatFallsBehindSlowsThoseWhoCauseIt`.
+The tests are `TestADistantArchiveKeepsUpWithOneResearchersSmallFiles` and `TestADistantArchiveSlowsOnlyThoseWhoWouldHoldItBack`.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
@@ -15,30 +14,32 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/history"
 )
 
+// postNotices stands in for an archive that has been begun, which these clusters lack. One that a test has named takes none.
+func (c *testCluster) postNotices(g *Gateway) {
+	take := func(context.Context, []archive.Amendment) error {
+		if c.archive != "" || c.refusesNotices.Load() {
+			return history.ErrNoArchive
+		}
+		return nil
+	}
+	var posting sync.WaitGroup
+	c.t.Cleanup(posting.Wait)
+	posting.Go(func() {
+		for ctx := c.t.Context(); ; {
+			select {
+			case <-g.outbox.wake:
+				_ = g.outbox.post(ctx, take) // The next request tries again.
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
 // A recovery or a restore forgets the change, unless the archive has its notice.
 func TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
-	var isBack atomic.Bool
-	take := func(context.Context, []archive.Amendment) error {
-		if isBack.Load() {
-			return nil
-		}
-		return history.ErrNoArchive
-	}
-	var posting sync.WaitGroup
-	t.Cleanup(posting.Wait)
-	for _, g := range c.gateways {
-		posting.Go(func() {
-			for {
-				select {
-				case <-g.outbox.wake:
-					_ = g.outbox.post(ctx, take) // The next request tries again.
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
-	}
+	c.refusesNotices.Store(true)
 	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{SharedWith: []string{"bob"}}})).Id
 	unshare := &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}}
 	for change, want := range map[*reprisev1.AmendJobRequest]bool{unshare: true, {Job: job, Hold: new(true)}: true, {Job: job, Tags: map[string]string{"a": "b"}}: false} {
@@ -46,7 +47,7 @@ func TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived(t *testing.T) {
 			t.Errorf("%v gives %v, %v", change, job, err)
 		}
 	}
-	isBack.Store(true)
+	c.refusesNotices.Store(false)
 	eventually(t, "the notice", func() bool {
 		_, err := c.operator.Amend(ctx, unshare)
 		return err == nil

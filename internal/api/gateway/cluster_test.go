@@ -49,6 +49,8 @@ func must[T any](value T, err error) T {
 
 // testCluster is three journal nodes, two workers and an agent in this process, on real sockets.
 type testCluster struct {
+	refusesNotices atomic.Bool
+
 	t         testing.TB
 	ca        *pki.Authority
 	topology  *journalpb.Topology
@@ -168,6 +170,7 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 	}))
 	g := Start(Config{Node: mesh, Topology: c.topology, Bootstrap: pki.HashToken(c.token), History: history.Source(), Log: c.log})
 	g.ServeHorizon(&horizon.Collector{Archive: must(archive.Open(cmp.Or(c.archive, c.t.TempDir()))), Source: history.Source(), Known: history.Horizon, Look: func(context.Context) {}, Read: context.Context.Err})
+	c.postNotices(g)
 	g.ServeLogins(c.provider)
 	g.MountInternal(history.Handler())
 	c.gateways = append(c.gateways, g)

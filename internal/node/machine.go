@@ -1,12 +1,15 @@
 package node
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"strings"
 	"sync"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/exec/worker"
 )
 
 // bootID is the same for all processes that share a kernel.
@@ -14,6 +17,14 @@ var bootID = sync.OnceValue(func() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has it.
 	return strings.TrimSpace(string(id))
 })
+
+// ownCores takes two processes to share their cores only if all is alike, since copies of one virtual machine may have one boot id.
+func ownCores() worker.Cores {
+	host, _ := os.Hostname() // Without one, the boot id and the cores decide.
+	names, count := allowedCores()
+	digest := sha256.Sum256(fmt.Append(nil, bootID(), host, names))
+	return worker.Cores{ID: binary.BigEndian.Uint64(digest[:]), Count: count, Used: processorTime(rusage())}
+}
 
 // MachineUsage returns how this machine's processors have spent their time, or nil on systems other than Linux.
 func MachineUsage() *reprisev1.MachineUsage {

@@ -188,7 +188,7 @@ func runWorker(ctx context.Context, o Options, credentials *pki.Credentials, mem
 			Topology: members.Topology(), Zone: o.Zone, Disk: fs, TelemetryBytes: o.Cluster.TelemetryMiB << 20,
 			Threads:     runtime.GOMAXPROCS(0),
 			Cores:       busyCores(o.Cluster, runtime.NumCPU(), runtime.GOMAXPROCS(0)),
-			MemoryBytes: budgetOf(o.Cluster, model.Worker), Heap: new(processHeap), Post: mesh.Post,
+			MemoryBytes: budgetOf(o.Cluster, model.Worker), Heap: new(processHeap), Post: mesh.Post, Machine: ownCores,
 		})
 	})
 	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members, Probe: probeWorker(mesh, fs)}, fs)

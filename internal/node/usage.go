@@ -21,8 +21,7 @@ var processStart = timestamppb.Now()
 
 // Usage returns what this process has used so far.
 func Usage() *reprisev1.NodeUsage {
-	var used unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // it fails only for other arguments
+	used := rusage()
 	var pages, resident uint64
 	if statm, err := os.ReadFile("/proc/self/statm"); err == nil {
 		_, _ = fmt.Sscan(string(statm), &pages, &resident)
@@ -30,11 +29,20 @@ func Usage() *reprisev1.NodeUsage {
 	heap := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(heap)
 	return &reprisev1.NodeUsage{
-		StartedAt: processStart, CpuSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
+		StartedAt: processStart, CpuSeconds: processorTime(used).Seconds(),
 		ResidentBytes: resident * uint64(os.Getpagesize()), ContextSwitches: uint64(used.Nvcsw + used.Nivcsw),
 		Allocations: heap[0].Value.Uint64(), AllocatedBytes: heap[1].Value.Uint64() - arenaBytes.Load(),
 		Stages: stageTimes(), Machine: MachineUsage(),
 	}
+}
+
+func rusage() (used unix.Rusage) {
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &used) // it fails only for other arguments
+	return used
+}
+
+func processorTime(used unix.Rusage) time.Duration {
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 func stageTimes() map[string]*reprisev1.StageTimes {

@@ -7,6 +7,7 @@ check out the commit beside one, and then `git apply` it.
 |---|---|---|---|
 | [causal-past/](causal-past) | Counts the inputs that deriving only a job's causal past would have to run | The present code | [one-job](../one-job.md) |
 | [leaderless/](leaderless) | Crossings that never wait, and workers that order their own inputs, on real processes | The present code | [leaderless](../leaderless.md) |
+| [pinned-zones.py](pinned-zones.py) | No design, but a rig: a benchmark whose zones' workers each share some cores | The present code | [shared-cores](../shared-cores.md) |
 | [thin-corvane.json](thin-corvane.json) | No design, but a workload: the jobs and windows of `corvane` with few messages, to time the checks at a large scale on few cores | The present code | [bench](../bench.md#the-checks-at-ten-times-the-load) |
 | [inlane.patch](inlane.patch) | Three copies with one feed and one report a beat, as a program of its own. It won, and the product follows it. Run it with `go run ./journal/experiments/inlane -dir DIR`. | `09fbddb7` | [one-feed](../one-feed.md) |
 | [placements.patch](placements.patch) | Workers beside replicas, callers in their service's lane, and a split job in few lanes, with counters of frames by type. Its package `try` lists the switches. | `811417a5` | [separate-machines](../separate-machines.md#what-lost) |

@@ -50,6 +50,8 @@ type Config struct {
 	Cores int
 	// Threads is how many goroutines may run at once; 0 means as many as Cores.
 	Threads int
+	// Machine, if set, reads the cores that the worker has, and what it has used.
+	Machine func() Cores
 	// Post sends a message from any goroutine. If it is nil, cells never leave their shard's thread.
 	Post func(to actor.Addr, msg any)
 }
@@ -63,6 +65,7 @@ type Manager struct {
 	means     means
 	overload  overload
 	holdings  holdings
+	machine   machine
 	backlogs  backlog.Planner
 	// millicores is what its lanes share. They spread once they use half, which must be before busy cells are slowed.
 	millicores int
@@ -132,6 +135,7 @@ func New(env actor.Env, cfg Config) *Manager {
 		env:        env,
 		startedAt:  env.Uptime(),
 		zone:       cfg.Zone,
+		machine:    machine{read: cfg.Machine},
 		producer:   producer.New(env, cfg.Topology),
 		programs:   new(cell.Programs),
 		millicores: min(1000*max(1, cfg.Threads, cfg.Cores), 1500*max(1, cfg.Cores)),
@@ -263,9 +267,12 @@ func (m *Manager) tick() {
 				enlist.Lanes = append(enlist.Lanes, uint32(lane.id))
 			}
 		}
+		m.machine.describe(enlist, now)
 		m.producer.Send(model.ControlLane, enlist)
 		if m.enlistAt, m.enlisted = now+enlistEvery, false; len(enlist.Holdings) > 0 {
 			m.enlistAt = now + helloEvery
+		} else if m.machine.sharing.GetSeats() > 1 && len(m.copies()) > 0 {
+			m.enlistAt = now + sharingEvery
 		}
 	}
 	m.planRations()
@@ -280,6 +287,7 @@ func (m *Manager) tick() {
 func (m *Manager) hello(lane *servedLane) {
 	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane)), Unanswered: int64(m.env.Uptime() - lane.answeredAt)}
 	hello.Millicores, hello.Zone = uint32(m.millicores/len(m.lanes)), m.zone
+	hello.Machine, hello.Sharing = m.machine.cores.ID, m.machine.sharing
 	hello.Floods = lane.floods.Named(m.env.Uptime())
 	m.brakeWithoutLeader(lane, hello.Floods)
 	for shard, c := range lane.copies {
@@ -300,7 +308,7 @@ func (m *Manager) hello(lane *servedLane) {
 }
 
 func (m *Manager) serve(roster *meshpb.Roster) {
-	m.enlisted = true
+	m.enlisted, m.machine.sharing = true, cmp.Or(roster.Sharing, m.machine.sharing)
 	if roster.TopologyVersion > m.producer.Topology().Version {
 		m.producer.Refresh()
 	}

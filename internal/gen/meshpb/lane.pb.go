@@ -895,9 +895,14 @@ type Enlist struct {
 	// How many busy cells it can run at once.
 	Cores uint32 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
 	// As in Hello.
-	Zone          string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
+	// It is the same for workers that run on the same cores, and 0 if that is unknown.
+	Machine uint64 `protobuf:"fixed64,420,opt,name=machine,proto3" json:"machine,omitempty"`
+	// How many those are, and what this worker has lately used of them.
+	MachineCores   uint32 `protobuf:"varint,421,opt,name=machine_cores,json=machineCores,proto3" json:"machine_cores,omitempty"`
+	UsedMillicores uint32 `protobuf:"varint,422,opt,name=used_millicores,json=usedMillicores,proto3" json:"used_millicores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Enlist) Reset() {
@@ -972,6 +977,27 @@ func (x *Enlist) GetZone() string {
 	return ""
 }
 
+func (x *Enlist) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *Enlist) GetMachineCores() uint32 {
+	if x != nil {
+		return x.MachineCores
+	}
+	return 0
+}
+
+func (x *Enlist) GetUsedMillicores() uint32 {
+	if x != nil {
+		return x.UsedMillicores
+	}
+	return 0
+}
+
 type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1028,8 +1054,10 @@ type Roster struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Lanes           []uint32               `protobuf:"varint,1,rep,packed,name=lanes,proto3" json:"lanes,omitempty"`
 	TopologyVersion uint64                 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It is unset while the leader has yet to hear from every worker.
+	Sharing       *Sharing `protobuf:"bytes,420,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -1076,6 +1104,84 @@ func (x *Roster) GetTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *Roster) GetSharing() *Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return nil
+}
+
+// What all the workers of one machine make of its cores.
+type Sharing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many lanes they serve.
+	Lanes uint32 `protobuf:"varint,1,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	// How many seats they have in those.
+	Seats          uint32 `protobuf:"varint,2,opt,name=seats,proto3" json:"seats,omitempty"`
+	Millicores     uint32 `protobuf:"varint,3,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	UsedMillicores uint32 `protobuf:"varint,4,opt,name=used_millicores,json=usedMillicores,proto3" json:"used_millicores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Sharing) Reset() {
+	*x = Sharing{}
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sharing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sharing) ProtoMessage() {}
+
+func (x *Sharing) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sharing.ProtoReflect.Descriptor instead.
+func (*Sharing) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Sharing) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
+}
+
+func (x *Sharing) GetSeats() uint32 {
+	if x != nil {
+		return x.Seats
+	}
+	return 0
+}
+
+func (x *Sharing) GetMillicores() uint32 {
+	if x != nil {
+		return x.Millicores
+	}
+	return 0
+}
+
+func (x *Sharing) GetUsedMillicores() uint32 {
+	if x != nil {
+		return x.UsedMillicores
+	}
+	return 0
+}
+
 // From a worker to the leader of each lane that it serves.
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1094,14 +1200,17 @@ type Hello struct {
 	// The zone that it was started in. If that is empty, the topology says.
 	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	// These cells send to others, and do not catch up with the lane. They are in order.
-	Floods        []uint64 `protobuf:"varint,420,rep,packed,name=floods,proto3" json:"floods,omitempty"`
+	Floods []uint64 `protobuf:"varint,420,rep,packed,name=floods,proto3" json:"floods,omitempty"`
+	// As in Enlist and Roster.
+	Machine       uint64   `protobuf:"fixed64,421,opt,name=machine,proto3" json:"machine,omitempty"`
+	Sharing       *Sharing `protobuf:"bytes,422,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1222,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[14]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1235,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{14}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hello) GetRunning() []*Running {
@@ -1192,6 +1301,20 @@ func (x *Hello) GetFloods() []uint64 {
 	return nil
 }
 
+func (x *Hello) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *Hello) GetSharing() *Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return nil
+}
+
 type Running struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1207,7 +1330,7 @@ type Running struct {
 
 func (x *Running) Reset() {
 	*x = Running{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1342,7 @@ func (x *Running) String() string {
 func (*Running) ProtoMessage() {}
 
 func (x *Running) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[15]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1355,7 @@ func (x *Running) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Running.ProtoReflect.Descriptor instead.
 func (*Running) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{15}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Running) GetShard() uint32 {
@@ -1286,7 +1409,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1421,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[16]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1434,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{16}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Assignments) GetShards() []*Assignment {
@@ -1387,7 +1510,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1522,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[17]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1535,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{17}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Assignment) GetShard() uint32 {
@@ -1467,7 +1590,7 @@ type WatchMarkers struct {
 
 func (x *WatchMarkers) Reset() {
 	*x = WatchMarkers{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1602,7 @@ func (x *WatchMarkers) String() string {
 func (*WatchMarkers) ProtoMessage() {}
 
 func (x *WatchMarkers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[18]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1615,7 @@ func (x *WatchMarkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMarkers.ProtoReflect.Descriptor instead.
 func (*WatchMarkers) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{18}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchMarkers) GetLane() uint32 {
@@ -1543,7 +1666,7 @@ type Markers struct {
 
 func (x *Markers) Reset() {
 	*x = Markers{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1678,7 @@ func (x *Markers) String() string {
 func (*Markers) ProtoMessage() {}
 
 func (x *Markers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[19]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1691,7 @@ func (x *Markers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Markers.ProtoReflect.Descriptor instead.
 func (*Markers) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{19}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Markers) GetFirst() uint64 {
@@ -1628,7 +1751,7 @@ type LaneReport struct {
 
 func (x *LaneReport) Reset() {
 	*x = LaneReport{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1763,7 @@ func (x *LaneReport) String() string {
 func (*LaneReport) ProtoMessage() {}
 
 func (x *LaneReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[20]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1776,7 @@ func (x *LaneReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneReport.ProtoReflect.Descriptor instead.
 func (*LaneReport) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{20}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LaneReport) GetLane() uint32 {
@@ -1797,7 +1920,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1932,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[21]
+	mi := &file_reprise_mesh_v1_lane_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1945,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{21}
+	return file_reprise_mesh_v1_lane_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClockSample) GetNow() int64 {
@@ -1948,7 +2071,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x14\n" +
 	"\x05again\x18\x05 \x01(\bR\x05again\x12\x14\n" +
-	"\x05shard\x18\x06 \x01(\rR\x05shard\"\xbb\x01\n" +
+	"\x05shard\x18\x06 \x01(\rR\x05shard\"\xa6\x02\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
@@ -1956,13 +2079,24 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\bcrowding\x18\x03 \x03(\tR\bcrowding\x124\n" +
 	"\bholdings\x18\x04 \x03(\v2\x18.reprise.mesh.v1.HoldingR\bholdings\x12\x14\n" +
 	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x12\n" +
-	"\x04zone\x182 \x01(\tR\x04zone\"5\n" +
+	"\x04zone\x182 \x01(\tR\x04zone\x12\x19\n" +
+	"\amachine\x18\xa4\x03 \x01(\x06R\amachine\x12$\n" +
+	"\rmachine_cores\x18\xa5\x03 \x01(\rR\fmachineCores\x12(\n" +
+	"\x0fused_millicores\x18\xa6\x03 \x01(\rR\x0eusedMillicores\"5\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"I\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"~\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12)\n" +
-	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\"\x89\x02\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x123\n" +
+	"\asharing\x18\xa4\x03 \x01(\v2\x18.reprise.mesh.v1.SharingR\asharing\"~\n" +
+	"\aSharing\x12\x14\n" +
+	"\x05lanes\x18\x01 \x01(\rR\x05lanes\x12\x14\n" +
+	"\x05seats\x18\x02 \x01(\rR\x05seats\x12\x1e\n" +
+	"\n" +
+	"millicores\x18\x03 \x01(\rR\n" +
+	"millicores\x12'\n" +
+	"\x0fused_millicores\x18\x04 \x01(\rR\x0eusedMillicores\"\xd9\x02\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
@@ -1978,7 +2112,9 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x18\v \x01(\rR\n" +
 	"millicores\x12\x12\n" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x17\n" +
-	"\x06floods\x18\xa4\x03 \x03(\x04R\x06floods\"e\n" +
+	"\x06floods\x18\xa4\x03 \x03(\x04R\x06floods\x12\x19\n" +
+	"\amachine\x18\xa5\x03 \x01(\x06R\amachine\x123\n" +
+	"\asharing\x18\xa6\x03 \x01(\v2\x18.reprise.mesh.v1.SharingR\asharing\"e\n" +
 	"\aRunning\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\x04R\asettled\x12\x14\n" +
@@ -2057,7 +2193,7 @@ func file_reprise_mesh_v1_lane_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_lane_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_reprise_mesh_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*FindCheckpoint)(nil),          // 0: reprise.mesh.v1.FindCheckpoint
 	(*FoundCheckpoint)(nil),         // 1: reprise.mesh.v1.FoundCheckpoint
@@ -2073,41 +2209,44 @@ var file_reprise_mesh_v1_lane_proto_goTypes = []any{
 	(*Enlist)(nil),                  // 11: reprise.mesh.v1.Enlist
 	(*Holding)(nil),                 // 12: reprise.mesh.v1.Holding
 	(*Roster)(nil),                  // 13: reprise.mesh.v1.Roster
-	(*Hello)(nil),                   // 14: reprise.mesh.v1.Hello
-	(*Running)(nil),                 // 15: reprise.mesh.v1.Running
-	(*Assignments)(nil),             // 16: reprise.mesh.v1.Assignments
-	(*Assignment)(nil),              // 17: reprise.mesh.v1.Assignment
-	(*WatchMarkers)(nil),            // 18: reprise.mesh.v1.WatchMarkers
-	(*Markers)(nil),                 // 19: reprise.mesh.v1.Markers
-	(*LaneReport)(nil),              // 20: reprise.mesh.v1.LaneReport
-	(*ClockSample)(nil),             // 21: reprise.mesh.v1.ClockSample
-	(*journalpb.CheckpointRef)(nil), // 22: reprise.journal.v1.CheckpointRef
-	(*journalpb.StateDigest)(nil),   // 23: reprise.journal.v1.StateDigest
-	(*Vouch)(nil),                   // 24: reprise.mesh.v1.Vouch
-	(*Passed)(nil),                  // 25: reprise.mesh.v1.Passed
-	(*Coverage)(nil),                // 26: reprise.mesh.v1.Coverage
-	(*journalpb.Divergence)(nil),    // 27: reprise.journal.v1.Divergence
-	(*Crew)(nil),                    // 28: reprise.mesh.v1.Crew
+	(*Sharing)(nil),                 // 14: reprise.mesh.v1.Sharing
+	(*Hello)(nil),                   // 15: reprise.mesh.v1.Hello
+	(*Running)(nil),                 // 16: reprise.mesh.v1.Running
+	(*Assignments)(nil),             // 17: reprise.mesh.v1.Assignments
+	(*Assignment)(nil),              // 18: reprise.mesh.v1.Assignment
+	(*WatchMarkers)(nil),            // 19: reprise.mesh.v1.WatchMarkers
+	(*Markers)(nil),                 // 20: reprise.mesh.v1.Markers
+	(*LaneReport)(nil),              // 21: reprise.mesh.v1.LaneReport
+	(*ClockSample)(nil),             // 22: reprise.mesh.v1.ClockSample
+	(*journalpb.CheckpointRef)(nil), // 23: reprise.journal.v1.CheckpointRef
+	(*journalpb.StateDigest)(nil),   // 24: reprise.journal.v1.StateDigest
+	(*Vouch)(nil),                   // 25: reprise.mesh.v1.Vouch
+	(*Passed)(nil),                  // 26: reprise.mesh.v1.Passed
+	(*Coverage)(nil),                // 27: reprise.mesh.v1.Coverage
+	(*journalpb.Divergence)(nil),    // 28: reprise.journal.v1.Divergence
+	(*Crew)(nil),                    // 29: reprise.mesh.v1.Crew
 }
 var file_reprise_mesh_v1_lane_proto_depIdxs = []int32{
-	22, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
+	23, // 0: reprise.mesh.v1.FoundCheckpoint.checkpoint:type_name -> reprise.journal.v1.CheckpointRef
 	6,  // 1: reprise.mesh.v1.Feed.news:type_name -> reprise.mesh.v1.LaneNews
-	23, // 2: reprise.mesh.v1.LaneNews.states:type_name -> reprise.journal.v1.StateDigest
-	24, // 3: reprise.mesh.v1.Account.vouches:type_name -> reprise.mesh.v1.Vouch
+	24, // 2: reprise.mesh.v1.LaneNews.states:type_name -> reprise.journal.v1.StateDigest
+	25, // 3: reprise.mesh.v1.Account.vouches:type_name -> reprise.mesh.v1.Vouch
 	9,  // 4: reprise.mesh.v1.Account.reports:type_name -> reprise.mesh.v1.Report
-	25, // 5: reprise.mesh.v1.Answers.passed:type_name -> reprise.mesh.v1.Passed
+	26, // 5: reprise.mesh.v1.Answers.passed:type_name -> reprise.mesh.v1.Passed
 	10, // 6: reprise.mesh.v1.Answers.acks:type_name -> reprise.mesh.v1.ReportAck
-	26, // 7: reprise.mesh.v1.Report.coverage:type_name -> reprise.mesh.v1.Coverage
+	27, // 7: reprise.mesh.v1.Report.coverage:type_name -> reprise.mesh.v1.Coverage
 	12, // 8: reprise.mesh.v1.Enlist.holdings:type_name -> reprise.mesh.v1.Holding
-	15, // 9: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
-	17, // 10: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
-	27, // 11: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
-	28, // 12: reprise.mesh.v1.LaneReport.crew:type_name -> reprise.mesh.v1.Crew
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 9: reprise.mesh.v1.Roster.sharing:type_name -> reprise.mesh.v1.Sharing
+	16, // 10: reprise.mesh.v1.Hello.running:type_name -> reprise.mesh.v1.Running
+	14, // 11: reprise.mesh.v1.Hello.sharing:type_name -> reprise.mesh.v1.Sharing
+	18, // 12: reprise.mesh.v1.Assignments.shards:type_name -> reprise.mesh.v1.Assignment
+	28, // 13: reprise.mesh.v1.LaneReport.divergences:type_name -> reprise.journal.v1.Divergence
+	29, // 14: reprise.mesh.v1.LaneReport.crew:type_name -> reprise.mesh.v1.Crew
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_lane_proto_init() }
@@ -2123,7 +2262,7 @@ func file_reprise_mesh_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_lane_proto_rawDesc), len(file_reprise_mesh_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,7 @@ func (s *staff) enlist(node model.NodeID, m *meshpb.Enlist, topology *journalpb.
 	}
 	s.unbalanced, w.Share, w.Crowding = s.unbalanced || isNew || reseated, int64(m.ShareBytes), m.Crowding
 	w.Cores, w.Holdings = int(m.Cores), make(map[string]int64, len(m.Holdings))
+	w.Machine, w.MachineCores, w.UsedMillicores = placement.Machine(m.Machine), int(m.MachineCores), int(m.UsedMillicores)
 	for _, holding := range m.Holdings {
 		w.Holdings[holding.Owner] = int64(holding.Bytes)
 	}
@@ -87,7 +88,12 @@ func (s *staff) recruitWitnesses(topology *journalpb.Topology) {
 }
 
 func (s *staff) sendRoster(w *placement.Enlisted, topology *journalpb.Topology) {
-	s.env.Send(actor.Addr{Node: w.Node, Port: actor.PortMain}, &meshpb.Roster{Lanes: w.Lanes, TopologyVersion: topology.Version})
+	roster := &meshpb.Roster{Lanes: w.Lanes, TopologyVersion: topology.Version}
+	if s.rosterWait == 0 && w.Machine != 0 {
+		all := s.roster.Sharing(w)
+		roster.Sharing = &meshpb.Sharing{Lanes: uint32(all.Lanes), Seats: uint32(all.Seats), Millicores: uint32(all.Millicores), UsedMillicores: uint32(all.Used)}
+	}
+	s.env.Send(actor.Addr{Node: w.Node, Port: actor.PortMain}, roster)
 }
 
 // staffNewLanes is for a leader that has yet to hear from every worker. Older lanes have theirs, heard or not,

@@ -79,6 +79,7 @@ func New(log *logbook.Log, writer *logbook.Writer, links *reach.Links, record *R
 		hearings: map[model.NodeID]hearing{}, stamped: map[copyID]model.Epoch{},
 		feeders: feeders{restsUntil: map[model.NodeID]int{}},
 	}
+	c.Placement.Number = log.Lane
 	c.upholdVerdicts()
 	return c
 }
@@ -170,6 +171,9 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 	c.Placement.Hello(from.Node, m.Leaving, running)
 	c.Placement.Memory(from.Node, int64(m.RoomBytes), &sizes)
 	c.Placement.Cores(from.Node, int(m.Millicores))
+	c.Placement.Machine(from.Node, placement.Machine(m.Machine), placement.Sharing{
+		Lanes: int(m.Sharing.GetLanes()), Seats: int(m.Sharing.GetSeats()), Millicores: int(m.Sharing.GetMillicores()), Used: int(m.Sharing.GetUsedMillicores()),
+	})
 	c.Placement.Zone(from.Node, zones.OfWorker(c.log.Topology, uint32(from.Node), m.Zone))
 
 	now, followers := c.env.Uptime(), c.links.FeedersOf(from.Node)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -9,7 +10,7 @@ import (
 
 // Each worker that runs any of a lane's shards costs packets and wake-ups at every beat. So a lane keeps its copies on as few
 // workers as carry them with ease, which is three at first. Only where none is at ease does it even out their loads.
-// Keeping a shard's copies in different zones comes before both, and after a worker's health and memory.
+// Keeping a shard's copies in different zones comes before both, and after a worker's health and memory. Different machines come next.
 
 // ease is the part of its cores and of its memory that a worker may use: one in so many.
 type ease struct{ cores, memory int }
@@ -61,7 +62,7 @@ func (l *Lane) unwanted(shard int, m *member) bool {
 
 // choose returns the best worker for another copy of a shard that some workers may leave, or nil. Every new copy goes where it says.
 func (l *Lane) choose(shard int, s *Shard, leavers ...model.NodeID) *member {
-	const late, sharedZone, lastResort = 1 << 22, 1 << 24, 1 << 30
+	const fullMachine, sharedMachine, late, sharedZone, lastResort = 1 << 18, 1 << 19, 1 << 22, 1 << 24, 1 << 30
 	if len(l.members) == len(l.Workers[shard]) {
 		return nil
 	}
@@ -76,13 +77,16 @@ func (l *Lane) choose(shard int, s *Shard, leavers ...model.NodeID) *member {
 		if l.late(m) {
 			cost += late
 		}
+		if cost += sharedMachine * l.roommates(shard, m, leavers...); l.lacksRoom(m, s) {
+			cost += fullMachine
+		}
 		if l.unwanted(shard, m) {
 			cost += lastResort
 		}
 		if l.excluded(shard, m) {
 			cost += lastResort
 		}
-		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost) {
+		if !slices.Contains(l.Workers[shard], m.node) && (best == nil || cost < bestCost || cost == bestCost && l.turn(m) < l.turn(best)) {
 			best, bestCost = m, cost
 		}
 	}
@@ -115,7 +119,7 @@ func (l *Lane) startMoves(shards *[model.ShardsPerLane]Shard) {
 	}
 }
 
-// bestMove returns the workers between which one copy of a shard is worth moving, or nil. pressing says that it is for the sake of the zones, or of a late worker.
+// bestMove returns the workers between which one copy of a shard is worth moving, or nil. pressing says that it is for the sake of the zones or the machines, or of a late worker.
 func (l *Lane) bestMove(shard int, s *Shard) (from, to *member, pressing bool) {
 	if len(l.Workers[shard]) != l.wanted[shard] {
 		return nil, nil, false
@@ -131,7 +135,13 @@ func (l *Lane) bestMove(shard int, s *Shard) (from, to *member, pressing bool) {
 			continue
 		}
 		staying := l.zonesBesides(shard, node)
-		switch nearer := staying.With(next.zone) - staying.With(m.zone); {
+		nearer := staying.With(next.zone) - staying.With(m.zone)
+		if nearer >= 0 && !l.machineOf(next).fits(s) {
+			continue
+		}
+		switch nearer = cmp.Or(nearer, l.roommates(shard, next, node)-l.roommates(shard, m)); {
+		case nearer <= 0 && l.machineOf(m).overfull() && l.machineOf(next).roomy() && !s.idle() && next.takes(atEase, s, bytes):
+			return m, next, true
 		case nearer <= 0 && l.late(m) && !l.late(next) && next.takes(l.easeFor(node), s, bytes):
 			return m, next, true
 		case nearer >= 0 && l.late(next) && m.bears(atEase, 0, 0):

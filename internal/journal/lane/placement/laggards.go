@@ -243,11 +243,11 @@ func (l *Lane) relieve(shard int, s *Shard) {
 	}
 	to := l.choose(shard, s, laggards...)
 	spare := to != nil && !l.unwanted(shard, to)
-	if len(laggards) > 1 && len(l.Workers[shard]) > l.wanted[shard] && spare {
+	if len(laggards) > 1 && len(l.Workers[shard]) > l.wanted[shard] && spare && l.machineOf(to).fits(s) {
 		l.remove(shard, laggards[len(laggards)-1])
 		laggards = laggards[:len(laggards)-1]
 	}
-	if len(l.Workers[shard]) <= l.wanted[shard] && spare {
+	if len(l.Workers[shard]) <= l.wanted[shard] && spare && l.machineOf(to).fits(s) {
 		l.add(shard, to, s)
 	}
 	// A worker that is leaving must be let go, even if only a slow one can take its place.

@@ -26,6 +26,9 @@ type Enlisted struct {
 	Share int64
 	// Cores is how many busy cells it can run at once.
 	Cores int
+	// Its Machine has so many cores, of which it has lately used so much.
+	Machine                      Machine
+	MachineCores, UsedMillicores int
 	// Crowding are the owners who get too little of its cores.
 	Crowding []string
 	// Holdings are the bytes of each owner's cells there, if they fill much of the share. "" stands for owners who are not known yet.

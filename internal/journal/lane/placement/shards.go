@@ -41,6 +41,7 @@ type Shard struct {
 
 // Lane places the shards of one lane.
 type Lane struct {
+	Number model.LaneID
 	// Workers holds each shard's workers, its keeper first.
 	Workers [model.ShardsPerLane][]model.NodeID
 	// Spoiler is a worker that stores checkpoints only if no other can, or 0.
@@ -56,6 +57,9 @@ type Lane struct {
 	bytes   [model.ShardsPerLane]int64
 	cells   [model.ShardsPerLane]int
 	members []*member
+	// machines are those of the members. There have been up to mostMachines.
+	machines     map[Machine]*machine
+	mostMachines int
 	// uneven counts the ticks for which some busy shard has been worth moving.
 	uneven int
 
@@ -81,6 +85,8 @@ type loser struct {
 type member struct {
 	node    model.NodeID
 	zone    string
+	machine Machine
+	sharing Sharing
 	leaving bool
 	silent  int
 	// load is the weight of its copies, of which they really use busy. The worker has so many millicores for the lane.
@@ -177,6 +183,7 @@ func (l *Lane) remove(shard int, node model.NodeID) {
 func (l *Lane) add(shard int, to *member, s *Shard) {
 	l.Workers[shard] = append(slices.Clip(l.Workers[shard]), to.node)
 	to.carry(s, l.bytes[shard], false)
+	l.machineOf(to).promise(s)
 }
 
 // carry counts one copy more.
@@ -206,6 +213,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 		l.noteAway(m.node)
 		return true
 	})
+	l.surveyMachines()
 	for shard := range shards {
 		l.wanted[shard] = l.copiesWanted(shard, &shards[shard])
 		l.finishMove(shard, &shards[shard])
@@ -218,7 +226,7 @@ func (l *Lane) Tick(limit int, shards *[model.ShardsPerLane]Shard) {
 	for shard := range shards {
 		for len(l.Workers[shard]) < l.wanted[shard] {
 			to := l.choose(shard, &shards[shard])
-			if to == nil {
+			if to == nil || !l.mayStandIn(shard, to, &shards[shard]) {
 				break
 			}
 			l.add(shard, to, &shards[shard])

@@ -62,7 +62,7 @@ func (l *Lane) try(shard int, s *Shard) {
 	if !s.Lopsided && !l.stuck(l.last(shard).node) {
 		return
 	}
-	if to := l.choose(shard, s, l.last(shard).node); to != nil && !l.unwanted(shard, to) && !l.stuck(to.node) && to.crowdingCost(l.bytes[shard]) == 0 {
+	if to := l.choose(shard, s, l.last(shard).node); to != nil && !l.unwanted(shard, to) && !l.stuck(to.node) && to.crowdingCost(l.bytes[shard]) == 0 && l.machineOf(to).fits(s) {
 		ticks := l.tried[shard].next(l.now)
 		l.trial, l.tried[shard] = trial{shard, to.node}, shunning{until: l.now + ticks, ticks: ticks}
 		l.add(shard, to, s)

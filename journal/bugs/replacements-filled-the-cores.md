@@ -1,0 +1,28 @@
+# Replacements filled the cores
+
+**How it showed.** At four times the reference load, with 376 workers on nine machines, one zone was cut off for 35 s. Waits then stayed at 90 to 220 s while the load lasted, and 68 workers had copies where 24 would do.
+In another run all busy workers were on three machines, beside six idle ones.
+
+**Found by.** An independent tester (a model).
+
+**Cause.** Each lane replaced the lost zone's copies at once, on cores that the other two copies needed. A copy's load is measured by the clock, so the starved ones looked heavy, and were moved to idle workers on the same cores.
+Each move ran a fourth copy from the last checkpoint, which starved more.
+
+**Fix.** [Copies that a shard can do without start only where there is room](../shared-cores.md), and a shard's copies keep to different machines.
+
+**Measured.** Each zone had six workers on one core, which was 63% busy. The journal nodes and the generator shared two more. These are single runs on a busy machine, and both passed the six checks.
+
+    reprise bench workloads/other/cut-zone.json --workers 18 --lanes 2 --zones 3 --strike-zone --node-faults
+
+[This script](../experiments/pinned-zones.py) pins the workers.
+
+| | Before | After |
+|---|---|---|
+| Route p99 | 26 s | 0.14 s |
+| Longest route | 47 s | 1.1 s, as the zone returned |
+| Most copies, of the 96 that are wanted, while the zone was out | 122 | 80 |
+| Epochs that the hashes were behind, 30 s after its return | 1,173 | 17 |
+
+**Tests.** `machines_test.go` in `internal/journal/lane/placement`.
+
+**Cost.** Some shards have only two copies while a zone is out and the others are busy. A worker that shares its machine enlists twice a second.

@@ -13,7 +13,7 @@ A cell that is late, and is not catching up, gets a **brake**: in the epochs fro
 |---|---|---|
 | A cell is a sender | Its copy | It has lately sent more than the trickle of 8 KiB a second. |
 | It is not catching up | Each worker | It is over 1 s behind its lane, and by what it gained in 2 s would need over 15 s. That lasts until it is within 0.5 s. |
-| It gets a brake | The lane's leader | Its second fastest copy says so, as for [ceilings](busy-neighbours.md#ceilings). |
+| It gets a brake | The lane's leader | Two copies say so, no two keep up with it, and its shard's digests are over 30 epochs behind. |
 | The same, in a lane without a leader | The control lane's leader | Any worker says so, and the lane has sent no report for 1.5 s. |
 | It rests | The cell, under semantics 7 | No step begins until the trickle has paid for what was sent, or for a second. |
 | It loses no mail | The cell | It does not rest while over 256 KiB of mail waits, or an eighth of its room, unless it has taken none for 5 s. |
@@ -28,6 +28,10 @@ The fourth row is why a long outage leaves little to make up. The brakes lie amo
 | A window on what the marker does not call settled | It needs no worker's word. But settling needs every lane, so a dead lane would stop the others' calls. |
 | A window that receivers open by echoes | Not built. A part that has ended cannot answer, and a rerun or a restore would have to supply the echoes, or its cells would wait for ever. Without a brake's decision, a cell just runs. |
 | A flag in the seal for a lane that is down | It would slow every sender in that lane, and does nothing for those that send to it. |
+
+## What went wrong
+
+The leader at first went by the second fastest copy, as for [ceilings](busy-neighbours.md#ceilings). When a zone returned, its copy of a service named that, and another copy was just then 30 epochs behind. So a sound service was braked twice, for 0.1 and 0.2 s.
 
 ## Limits
 

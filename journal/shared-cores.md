@@ -20,6 +20,8 @@ A machine with one worker in one lane is not limited, since that lane knows all 
 
 After zones, a shard's copies keep to different machines, and move apart again once they can. Lanes begin on different machines of a zone, in turn. A copy leaves a machine that has been full for 5 s, for one that is half idle.
 
+When seats are dealt again, as after a zone's loss or return, a lane gives up workers without copies first. Before, it could lose its busiest, whose copies all moved at once.
+
 None of this is journaled, and a node of the last release ignores the new fields. Its workers count as having a machine each.
 
 ## Options

@@ -5,6 +5,7 @@ package worker
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -267,11 +268,12 @@ func (m *Manager) tick() {
 				enlist.Lanes = append(enlist.Lanes, uint32(lane.id))
 			}
 		}
+		enlist.Running = slices.Sorted(maps.Keys(m.copies()))
 		m.machine.describe(enlist, now)
 		m.producer.Send(model.ControlLane, enlist)
 		if m.enlistAt, m.enlisted = now+enlistEvery, false; len(enlist.Holdings) > 0 {
 			m.enlistAt = now + helloEvery
-		} else if m.machine.sharing.GetSeats() > 1 && len(m.copies()) > 0 {
+		} else if m.machine.sharing.GetSeats() > 1 && len(enlist.Running) > 0 {
 			m.enlistAt = now + sharingEvery
 		}
 	}

@@ -901,8 +901,10 @@ type Enlist struct {
 	// How many those are, and what this worker has lately used of them.
 	MachineCores   uint32 `protobuf:"varint,421,opt,name=machine_cores,json=machineCores,proto3" json:"machine_cores,omitempty"`
 	UsedMillicores uint32 `protobuf:"varint,422,opt,name=used_millicores,json=usedMillicores,proto3" json:"used_millicores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The lanes in which it runs copies.
+	Running       []uint32 `protobuf:"varint,423,rep,packed,name=running,proto3" json:"running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Enlist) Reset() {
@@ -996,6 +998,13 @@ func (x *Enlist) GetUsedMillicores() uint32 {
 		return x.UsedMillicores
 	}
 	return 0
+}
+
+func (x *Enlist) GetRunning() []uint32 {
+	if x != nil {
+		return x.Running
+	}
+	return nil
 }
 
 type Holding struct {
@@ -2071,7 +2080,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\bR\x03gap\x12\x14\n" +
 	"\x05again\x18\x05 \x01(\bR\x05again\x12\x14\n" +
-	"\x05shard\x18\x06 \x01(\rR\x05shard\"\xa6\x02\n" +
+	"\x05shard\x18\x06 \x01(\rR\x05shard\"\xc1\x02\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\rR\x05lanes\x12\x1f\n" +
 	"\vshare_bytes\x18\x02 \x01(\x04R\n" +
@@ -2082,7 +2091,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x19\n" +
 	"\amachine\x18\xa4\x03 \x01(\x06R\amachine\x12$\n" +
 	"\rmachine_cores\x18\xa5\x03 \x01(\rR\fmachineCores\x12(\n" +
-	"\x0fused_millicores\x18\xa6\x03 \x01(\rR\x0eusedMillicores\"5\n" +
+	"\x0fused_millicores\x18\xa6\x03 \x01(\rR\x0eusedMillicores\x12\x19\n" +
+	"\arunning\x18\xa7\x03 \x03(\rR\arunning\"5\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"~\n" +

@@ -69,14 +69,16 @@ func (b *Brakes) Decide(now time.Duration, copies func(shard int) []Copy) *journ
 	return &decided
 }
 
-// seconded reports whether a cell's second fastest copy names it.
+// seconded reports whether two copies name a cell, and no two keep up with it. One copy's word, as after its worker's return, is not enough
+// even if another is some epochs behind for a moment: a brake can make a service's callers wait for a second.
 func (b *Brakes) seconded(id model.CellID, copies []Copy) bool {
-	stopped, free := 0, 1
+	stopped, free, names := 0, 1, 0
 	wishOf := func(worker model.NodeID) *int {
 		if _, named := slices.BinarySearch(b.words[worker].cells, uint64(id)); named {
+			names++
 			return &stopped
 		}
 		return nil
 	}
-	return len(fromSecond(copies, &free, wishOf, func(pace *int) int { return *pace })) > 0
+	return len(fromSecond(copies, &free, wishOf, func(pace *int) int { return *pace })) > 0 && names >= 2
 }

@@ -69,6 +69,7 @@ func (s *staff) enlist(node model.NodeID, m *meshpb.Enlist, topology *journalpb.
 	}
 	s.unbalanced, w.Share, w.Crowding = s.unbalanced || isNew || reseated, int64(m.ShareBytes), m.Crowding
 	w.Cores, w.Holdings = int(m.Cores), make(map[string]int64, len(m.Holdings))
+	w.Running = m.Running
 	w.Machine, w.MachineCores, w.UsedMillicores = placement.Machine(m.Machine), int(m.MachineCores), int(m.UsedMillicores)
 	for _, holding := range m.Holdings {
 		w.Holdings[holding.Owner] = int64(holding.Bytes)

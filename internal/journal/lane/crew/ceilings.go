@@ -22,7 +22,12 @@ func (c *Crew) Brakes() *journalpb.Overload {
 		return nil
 	}
 	before := c.brakes.Len()
-	decided := c.brakes.Decide(c.env.Uptime(), c.copiesOf)
+	decided := c.brakes.Decide(c.env.Uptime(), func(shard int) []ceilings.Copy {
+		if c.shards[shard].Agreed+caughtUpEpochs >= c.writer.Epoch {
+			return nil // Two copies have run all its cells, whatever any others say.
+		}
+		return c.copiesOf(shard)
+	})
 	if braked := c.brakes.Len(); before == 0 && braked > 0 {
 		c.env.Log().Warn("some parts are not catching up, so their messages to other parts and jobs are slowed", "lane", c.log.Lane, "parts", braked, "first", model.CellID(decided.Braked[0]))
 	} else if before > 0 && braked == 0 {

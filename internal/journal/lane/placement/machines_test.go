@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -174,5 +176,44 @@ func TestAMachinesUseIsThatOfAllItsWorkers(t *testing.T) {
 	}
 	if got, want := r.Sharing(r.workers[0]), (Sharing{Lanes: 2, Seats: 3, Millicores: 4000, Used: 1400}); got != want {
 		t.Errorf("it is %+v, want %+v", got, want)
+	}
+}
+
+func TestAZonesLossAndReturnUnseatNoWorkerThatRunsCopies(t *testing.T) {
+	for seed := range uint64(100) {
+		random, lanes := rand.New(rand.NewPCG(seed, 0)), 2+int(seed%4)
+		order := random.Perm(9 * lanes)
+		var r Roster
+		enlist := func(zones string) {
+			for _, node := range order {
+				if zone := string(rune('a' + node%3)); strings.Contains(zones, zone) {
+					w, _ := r.Enlist(model.NodeID(node+1), nil)
+					w.Zone = zone
+				}
+			}
+		}
+		enlist("abc")
+		r.Balance(lanes, nil)
+		for lane := uint32(1); int(lane) <= lanes; lane++ {
+			for _, zone := range []string{"b", "c"} {
+				serving := slices.DeleteFunc(r.serving(lane), func(w *Enlisted) bool { return w.Zone != zone })
+				serving[random.IntN(len(serving))].Running = []uint32{lane}
+			}
+		}
+		// A lane may find the zone's workers slow before they leave the roster.
+		for w := range r.All() {
+			if w.Zone == "a" && random.IntN(2) == 0 {
+				r.Demote(w.Node, w.Lanes[0], 0)
+			}
+		}
+		for _, zones := range []string{"bc", "bc", "abc"} {
+			enlist(zones)
+			r.Age(1)
+			for _, w := range r.Balance(lanes, nil) {
+				if len(w.Running) > 0 && !slices.Contains(w.Lanes, w.Running[0]) {
+					t.Fatalf("seed %d: with zones %s, worker %d leaves lane %d", seed, zones, w.Node, w.Running[0])
+				}
+			}
+		}
 	}
 }

@@ -22,6 +22,8 @@ type Enlisted struct {
 	Zone string
 	// Lanes is replaced, and never changed in place.
 	Lanes []uint32
+	// Running are the lanes in which it has copies. Each would have to start again elsewhere if it lost that seat.
+	Running []uint32
 	// Share is what its cells may hold, or 0 if that is unknown.
 	Share int64
 	// Cores is how many busy cells it can run at once.

@@ -51,8 +51,16 @@ func (s *seating) best(lane uint32) *Enlisted {
 // byWorth puts first the workers that a lane would rather have.
 func (s *seating) byWorth(lane uint32, seats int) func(a, b *Enlisted) int {
 	return func(a, b *Enlisted) int {
-		return cmp.Or(s.needs(lane, b, seats)-s.needs(lane, a, seats), byLanes(a, b), s.zones[lane][a.Zone]-s.zones[lane][b.Zone])
+		return cmp.Or(s.needs(lane, b, seats)-s.needs(lane, a, seats), b.runs(lane)-a.runs(lane), byLanes(a, b), s.zones[lane][a.Zone]-s.zones[lane][b.Zone])
 	}
+}
+
+// runs is 1 if a worker has copies in a lane, and otherwise 0.
+func (w *Enlisted) runs(lane uint32) int {
+	if slices.Contains(w.Running, lane) {
+		return 1
+	}
+	return 0
 }
 
 func (s *seating) trim(lane uint32, quota int) {
@@ -76,7 +84,7 @@ func (s *seating) level() bool {
 			if byLanes(from, to) < 2 {
 				break
 			}
-			for _, lane := range from.Lanes {
+			for _, lane := range slices.SortedStableFunc(slices.Values(from.Lanes), func(a, b uint32) int { return from.runs(a) - from.runs(b) }) {
 				if from.countsIn(lane) && !slices.Contains(to.Lanes, lane) && s.keepsZones(lane, from, to) {
 					s.hand(lane, from, to)
 					return true
@@ -133,7 +141,11 @@ func (s *seating) trade(a, b uint32, names []string) bool {
 		return false
 	}
 	find := func(from, to uint32, zone string) int {
-		return slices.IndexFunc(s.serving[from], func(w *Enlisted) bool { return w.Zone == zone && !slices.Contains(w.Lanes, to) })
+		free := func(w *Enlisted) bool { return w.Zone == zone && !slices.Contains(w.Lanes, to) }
+		if idle := slices.IndexFunc(s.serving[from], func(w *Enlisted) bool { return free(w) && w.runs(from) == 0 }); idle >= 0 {
+			return idle
+		}
+		return slices.IndexFunc(s.serving[from], free)
 	}
 	i, j := find(a, b, ofA), find(b, a, ofB)
 	if i < 0 || j < 0 {

@@ -16,7 +16,8 @@ A cell that is late, and is not catching up, gets a **brake**: in the epochs fro
 | It gets a brake | The lane's leader | Two copies say so, no two keep up with it, and its shard's digests are over 30 epochs behind. |
 | The same, in a lane without a leader | The control lane's leader | Any worker says so, and the lane has sent no report for 1.5 s. |
 | It rests | The cell, under semantics 7 | No step begins until the trickle has paid for what was sent, or for a second. |
-| It loses no mail | The cell | It does not rest while over 256 KiB of mail waits, or an eighth of its room, unless it has taken none for 5 s. |
+| It loses no mail | The cell | It does not rest while over 256 KiB of mail waits, or an eighth of its room, or any in a job that is three quarters full, unless it has taken none for 5 s. |
+| It is released | The lane's leader | It is no longer named so. A copy also tells of a brake on a cell that is current, which another leader may have set. |
 
 The fourth row is why a long outage leaves little to make up. The brakes lie among the markers that the lane takes when it returns.
 
@@ -32,6 +33,8 @@ The fourth row is why a long outage leaves little to make up. The brakes lie amo
 ## What went wrong
 
 The leader at first went by the second fastest copy, as for [ceilings](busy-neighbours.md#ceilings). When a zone returned, its copy of a service named that, and another copy was just then 30 epochs behind. So a sound service was braked twice, for 0.1 and 0.2 s.
+
+Nobody released the brakes of a lane without a leader, so they held for up to 5 s after it had caught up. And the mail that a brake let wait could be refused by a job with little free memory.
 
 ## Limits
 

@@ -64,7 +64,11 @@ func (c *Cell) expireBrake() {
 	}
 }
 
-func (c *Cell) mailPresses() bool { return c.mailBytes > min(pressingBytes, c.mailRoom()/pressingOf) }
+// mailPresses is true of any mail in a job that is nearly full, since outsiders get only the memory that it has free.
+func (c *Cell) mailPresses() bool {
+	most := min(pressingBytes, c.mailRoom()/pressingOf)
+	return c.mailBytes > most || c.mailBytes > 0 && c.m.Memory() > c.memoryMiB<<20/4*3
+}
 
 func (c *Cell) noteRead() {
 	if c.brake.until != 0 {

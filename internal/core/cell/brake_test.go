@@ -91,6 +91,19 @@ func TestABrakeFillsNoMailbox(t *testing.T) {
 	}
 }
 
+func TestABrakeCostsANearlyFullJobNoMessage(t *testing.T) {
+	const source = "def main(args):\n    kept = ['x' * 10000 + str(i) for i in range(95)]\n    while kept:\n        m = recv()\n        send(pid(1, 0), m.value)\n        reply(m.origin)"
+	for _, braked := range []bool{false, true} {
+		l, id := newLane(t), cellOf(1, 0)
+		l.mark(0)
+		l.decide(id, startOf(t, source, &reprisev1.JobSpec{Parts: 2, MemoryMib: 1}), brakeOf(braked))
+		l.second(func(int) { l.client(id, model.Item{Flags: model.FlagWantReply, Payload: make([]byte, 4000)}) })
+		if l.secondAfter(id, brakeOf(false)); len(l.outputs) != 100 {
+			t.Errorf("with a brake: %v, %d of 100 messages were answered", braked, len(l.outputs))
+		}
+	}
+}
+
 func TestMailThatIsNeverReadDoesNotUndoABrake(t *testing.T) {
 	l, id := newLane(t), cellOf(1, 0)
 	l.mark(0)

@@ -11,6 +11,8 @@ type Sender struct {
 	Cell model.CellID
 	// At is the logical time that it has come to.
 	At model.Time
+	// Braked says that it has a brake then.
+	Braked bool
 }
 
 // noteSender follows noteStrain.
@@ -25,7 +27,7 @@ func (g *Governed) Senders() (senders []Sender) {
 	g.senders = slices.DeleteFunc(g.senders, func(sl *slot) bool {
 		at := g.time - g.lag(sl)
 		if sl.listedSender = g.byID[sl.id] == sl && sl.strain.SendsUntil > at; sl.listedSender {
-			senders = append(senders, Sender{sl.id, at})
+			senders = append(senders, Sender{sl.id, at, sl.strain.BrakeUntil > at})
 		}
 		return !sl.listedSender
 	})

@@ -290,7 +290,7 @@ func (m *Manager) hello(lane *servedLane) {
 	hello := &meshpb.Hello{Leaving: lane.leaving, RoomBytes: uint64(m.roomFor(lane)), Unanswered: int64(m.env.Uptime() - lane.answeredAt)}
 	hello.Millicores, hello.Zone = uint32(m.millicores/len(m.lanes)), m.zone
 	hello.Machine, hello.Sharing = m.machine.cores.ID, m.machine.sharing
-	hello.Floods = lane.floods.Named(m.env.Uptime())
+	hello.Floods, hello.Freed = lane.floods.Named(m.env.Uptime()), lane.floods.TakeFreed()
 	m.brakeWithoutLeader(lane, hello.Floods)
 	for shard, c := range lane.copies {
 		if c != nil {

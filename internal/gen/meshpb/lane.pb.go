@@ -1210,6 +1210,8 @@ type Hello struct {
 	Zone string `protobuf:"bytes,50,opt,name=zone,proto3" json:"zone,omitempty"`
 	// These cells send to others, and do not catch up with the lane. They are in order.
 	Floods []uint64 `protobuf:"varint,420,rep,packed,name=floods,proto3" json:"floods,omitempty"`
+	// These have caught up, and still have a brake.
+	Freed []uint64 `protobuf:"varint,423,rep,packed,name=freed,proto3" json:"freed,omitempty"`
 	// As in Enlist and Roster.
 	Machine       uint64   `protobuf:"fixed64,421,opt,name=machine,proto3" json:"machine,omitempty"`
 	Sharing       *Sharing `protobuf:"bytes,422,opt,name=sharing,proto3" json:"sharing,omitempty"`
@@ -1306,6 +1308,13 @@ func (x *Hello) GetZone() string {
 func (x *Hello) GetFloods() []uint64 {
 	if x != nil {
 		return x.Floods
+	}
+	return nil
+}
+
+func (x *Hello) GetFreed() []uint64 {
+	if x != nil {
+		return x.Freed
 	}
 	return nil
 }
@@ -2106,7 +2115,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"millicores\x18\x03 \x01(\rR\n" +
 	"millicores\x12'\n" +
-	"\x0fused_millicores\x18\x04 \x01(\rR\x0eusedMillicores\"\xd9\x02\n" +
+	"\x0fused_millicores\x18\x04 \x01(\rR\x0eusedMillicores\"\xf0\x02\n" +
 	"\x05Hello\x122\n" +
 	"\arunning\x18\x01 \x03(\v2\x18.reprise.mesh.v1.RunningR\arunning\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1d\n" +
@@ -2122,7 +2131,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"millicores\x18\v \x01(\rR\n" +
 	"millicores\x12\x12\n" +
 	"\x04zone\x182 \x01(\tR\x04zone\x12\x17\n" +
-	"\x06floods\x18\xa4\x03 \x03(\x04R\x06floods\x12\x19\n" +
+	"\x06floods\x18\xa4\x03 \x03(\x04R\x06floods\x12\x15\n" +
+	"\x05freed\x18\xa7\x03 \x03(\x04R\x05freed\x12\x19\n" +
 	"\amachine\x18\xa5\x03 \x01(\x06R\amachine\x123\n" +
 	"\asharing\x18\xa6\x03 \x01(\v2\x18.reprise.mesh.v1.SharingR\asharing\"e\n" +
 	"\aRunning\x12\x14\n" +

@@ -14,7 +14,7 @@ import (
 const chattering = `
 def main(args):
     for i in range(100000):
-        send(pid((part() + 1) % parts(), 0), "x" * 1000)
+        send(pid((part() + 1) % parts(), 0), "x" * 4000)
         sleep(0)
         while recv(timeout = 0):
             pass
@@ -63,7 +63,7 @@ func TestALanesOutageLeavesItsCellsFewMessagesToMakeUp(t *testing.T) {
 	if owed > 7*calm || braked[model.Worker] == 0 {
 		t.Errorf("%d messages were made up, at %d a second, and the workers named %d cells", owed, calm, braked[model.Worker])
 	}
-	if w.net.Run(5 * time.Second); crossingsInASecond(w) < calm*9/10 {
+	if crossingsInASecond(w) < calm*9/10 {
 		t.Error("the job is still slowed")
 	}
 }

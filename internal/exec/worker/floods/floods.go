@@ -26,6 +26,7 @@ const (
 // Watch is for one lane. The zero value is ready.
 type Watch struct {
 	cells map[model.CellID]*watched
+	freed []uint64
 }
 
 type watched struct {
@@ -43,7 +44,9 @@ func (w *Watch) Note(now time.Duration, present model.Time, senders []shard.Send
 	for _, s := range senders {
 		switch c, lag := w.cells[s.Cell], time.Duration(present-s.At); {
 		case lag <= current:
-			delete(w.cells, s.Cell)
+			if delete(w.cells, s.Cell); s.Braked {
+				w.freed = append(w.freed, uint64(s.Cell))
+			}
 		case c != nil:
 			c.note(now, lag)
 		case lag > late:
@@ -69,5 +72,11 @@ func (w *Watch) Named(now time.Duration) (cells []uint64) {
 		}
 	}
 	slices.Sort(cells)
+	return cells
+}
+
+// TakeFreed returns the cells that have been found current, and still braked, since the last call. Whoever braked one may be gone.
+func (w *Watch) TakeFreed() (cells []uint64) {
+	cells, w.freed = w.freed, nil
 	return cells
 }

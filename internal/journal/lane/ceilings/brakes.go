@@ -22,6 +22,8 @@ type Brakes struct {
 	words map[model.NodeID]floods
 	// brakedAt is when each cell's brake was last asked for.
 	brakedAt map[model.CellID]time.Duration
+	// freed are those that some copy has since found current. Their brakes may be an earlier leader's, or the control lane's.
+	freed []uint64
 }
 
 type floods struct {
@@ -30,7 +32,8 @@ type floods struct {
 }
 
 // Hear replaces the cells that a worker names, which are in order.
-func (b *Brakes) Hear(worker model.NodeID, cells []uint64, now time.Duration) {
+func (b *Brakes) Hear(worker model.NodeID, cells, freed []uint64, now time.Duration) {
+	b.freed = append(b.freed, freed...)
 	if b.words == nil {
 		b.words, b.brakedAt = map[model.NodeID]floods{}, map[model.CellID]time.Duration{}
 	}
@@ -51,6 +54,11 @@ func (b *Brakes) Decide(now time.Duration, copies func(shard int) []Copy) *journ
 			cells = append(cells, model.CellID(id))
 		}
 	}
+	freed := map[model.CellID]bool{}
+	for _, id := range b.freed {
+		cells, freed[model.CellID(id)] = append(cells, model.CellID(id)), true
+	}
+	b.freed = nil
 	slices.Sort(cells)
 	var decided journalpb.Overload
 	for _, id := range slices.Compact(cells) {
@@ -58,7 +66,7 @@ func (b *Brakes) Decide(now time.Duration, copies func(shard int) []Copy) *journ
 		switch wanted := b.seconded(id, copies(id.Shard())); {
 		case wanted && (!braked || now-at >= renewBrakeAfter):
 			b.brakedAt[id], decided.Braked = now, append(decided.Braked, uint64(id))
-		case braked && !wanted:
+		case !wanted && (braked || freed[id]):
 			delete(b.brakedAt, id)
 			decided.Released = append(decided.Released, uint64(id))
 		}

@@ -15,7 +15,7 @@ func TestABrakeTakesTwoWordsAndNoTwoCopiesThatKeepUp(t *testing.T) {
 		for i, state := range copies {
 			running = append(running, Copy{Worker: model.NodeID(i + 1), KeepsUp: state == 'k'})
 			if state == 'n' {
-				b.Hear(model.NodeID(i+1), []uint64{7}, 0)
+				b.Hear(model.NodeID(i+1), []uint64{7}, nil, 0)
 			}
 		}
 		decide := func(now time.Duration) (braked, released int) {

@@ -181,7 +181,7 @@ func (c *Crew) Hello(from actor.Addr, m *meshpb.Hello) {
 	reply := &meshpb.Assignments{Term: c.writer.Term, Stamp: int64(now), Replica: uint32(c.env.Self().Node), Feeder: uint32(c.feeders.of(from.Node))}
 	if seal := c.log.Ledger.Seal; rules.Of(seal).BrakesSenders() {
 		reply.Present = int64(seal.Time)
-		c.brakes.Hear(from.Node, m.Floods, now)
+		c.brakes.Hear(from.Node, m.Floods, m.Freed, now)
 	}
 	reply.Whole, reply.AccountGap = c.feeders.whole[from.Node], int64(c.writer.AccountGap())
 	if c.log.Raft.Heavy() {

@@ -52,6 +52,8 @@ A leader's own slow disk no longer shows in the routes, because neither the feed
   With `corvane --scale 0.2` on 8 busy cores, a cut of 1.6 s then stalled routes for 2.3 s instead of 8.8. Letting the copies that go back share one feed, by itself, gave 8.2: they wait for cores.
   The stall is the time that they need to run all since the checkpoint again, which bytes underrate: at `--scale 0.1`, cuts of 1.6 and 2.8 s stalled routes for 4.6 and 8.6 s. Always waiting 3 s gave 1.9 and 8.3 s, in one run.
   That only moves the line, and accepts no input meanwhile, so it was not kept. `TestWorkersThatAreCutOffWithTheirLeaderDoNotGoBackTogether` is marked as expected to fail.
+  Three more ways were weighed, and not built. The copy that is left could hand over its state, but two copies would then rest on one's word. A copy could keep its state if the lost entries had only markers for it, but the new leader puts other inputs between the same markers. And every copy could keep a state of its own from a second ago, at the cost of [checkpoints that often](catching-up.md#options).
+  A shard's copies now [keep to different machines](shared-cores.md), so without zones it takes the loss of two.
 - While a lane is down, relays pass only commands of epochs whose end the copy knows to be committed, if it has run any uncommitted entry.
 
 ## The model

@@ -37,5 +37,5 @@ None of this is journaled, and a node of the last release ignores the new fields
 
 - While a zone is lost and the others are over 80% busy, shards have two copies. One more death then stalls them until a copy has caught up.
 - Other programs and journal nodes are not counted. Workers in containers with their own host names, or with cores that only overlap, count as separate machines.
-- A copy that catches up still runs as fast as it can.
+- A copy that catches up still runs as fast as it can, which on a machine of one core delayed routes by up to 0.7 s.
 - A cluster whose load grows while a zone is out keeps its stand-ins.

@@ -18,5 +18,14 @@ These are single runs on eight cores of a busy machine. Before the fix, that one
 With three times the messages, waits of up to 111 s, which began before the fault, fell to 3.2 s, and were back to their usual length 6 s after it.
 
 **Still open.** In a later run, while heavy other work shared four of the cores, the p99 rose to 18 s after the fault, and was 6 s when the load ended. That was not traced, so there may be a second cause. It [did not come again](../replacing-jobs-in-a-failover.md#wrong-guesses) on six cores, or on three.
+We then ran it on five cores beside busy loops, one run each. The waits shrank after the fault every time, so there was nothing to trace.
+
+| Busy loops | Worst second's p99 after the fault, s | Five seconds later |
+|---|---|---|
+| 0 | 0.44 | 0.05 |
+| 2 | 0.65 | 0.08 |
+| 4, which left too little for the load | 2.4 | 0.59 |
+
+With two loops, 00ee13eb's run ended in an error, as a submission was refused for two minutes. So the cause may have been in its admission, which has changed since. That is a guess.
 
 **Cost and limits.** An ended job's unsharing stops its replies when the feed tells of it, as for a running job, and not at once. Other reads still ask the grid. A gateway keeps up to two minutes of ended jobs, at about 300 bytes each.

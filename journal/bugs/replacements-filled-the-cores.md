@@ -10,7 +10,7 @@ Each move ran a fourth copy from the last checkpoint, which starved more.
 
 **Fix.** [Copies that a shard can do without start only where there is room](../shared-cores.md), and a shard's copies keep to different machines.
 
-**Measured.** Each zone had six workers on one core, which was 63% busy. The journal nodes and the generator shared two more. These are single runs on a busy machine, and both passed the six checks.
+**Measured.** Each zone had six workers on one core, which was 63% busy. The journal nodes and the generator shared two more. Each figure is one run on a busy machine, and all passed the six checks. Only the second run after the fix kept busy workers' seats.
 
     reprise bench workloads/other/cut-zone.json --workers 18 --lanes 2 --zones 3 --strike-zone --node-faults
 
@@ -18,10 +18,10 @@ Each move ran a fourth copy from the last checkpoint, which starved more.
 
 | | Before | After |
 |---|---|---|
-| Route p99 | 26 s | 0.14 s |
-| Longest route | 47 s | 1.1 s, as the zone returned |
-| Most copies, of the 96 that are wanted, while the zone was out | 122 | 80 |
-| Epochs that the hashes were behind, 30 s after its return | 1,173 | 17 |
+| Route p99 | 26 s | 0.14 s; 0.36 s |
+| Longest route | 47 s | 1.1 s; 0.66 s, both as the zone returned |
+| Most copies, of the 96 that are wanted, while the zone was out | 122 | 80; 85 |
+| Epochs that the hashes were behind, 30 s after its return | 1,173 | 17; 18 |
 
 **Tests.** `machines_test.go` in `internal/journal/lane/placement`.
 

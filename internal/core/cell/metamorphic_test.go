@@ -2,6 +2,7 @@ package cell_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/record"
 	"github.com/reprise-grid/reprise/internal/core/shard"
+	"github.com/reprise-grid/reprise/internal/core/stored"
 )
 
 var seeds = flag.Uint64("seeds", 10, "how many random runs the metamorphic tests make")
@@ -27,6 +29,8 @@ type variation struct {
 	only model.CellID
 	// late supplies crossings' bodies after their stamps.
 	late, observe bool
+	// shelve takes each cell through a file before it is given an input.
+	shelve bool
 }
 
 func (v variation) replay(t *testing.T, w *chaos) *collector {
@@ -58,6 +62,13 @@ func (v variation) replay(t *testing.T, w *chaos) *collector {
 		for in.Kind != model.KindDecision && v.rng.IntN(eagerness+1) <= 1 && set.Run(1<<v.rng.IntN(16)) && v.rng.IntN(200) > 0 {
 			if v.observe {
 				set.Inspect(w.cells[v.rng.IntN(len(w.cells))])
+			}
+		}
+		if v.shelve && in.Kind != model.KindDecision {
+			runAll(set)
+			if c := set.Cell(cmp.Or(in.Cell, w.cells[v.rng.IntN(len(w.cells))])); c != nil && c.Live() {
+				must(t, c.Shelve(new(stored.Buffer)))
+				must(t, c.Unshelve())
 			}
 		}
 		if v.rng.IntN(50) == 0 {
@@ -113,6 +124,15 @@ func TestNothingButInputsMatters(t *testing.T) {
 			if err := v.difference(&w.collector, v.replay(t, w)); err != nil {
 				t.Fatalf("seed %d, %+v: %v", seed, v, err)
 			}
+		}
+	}
+}
+
+func TestShelvingACellWithinAnEpochChangesNothing(t *testing.T) {
+	for seed := range *seeds {
+		w, v := runChaos(t, seed), variation{rng: rand.New(rand.NewPCG(seed, 1)), shelve: true}
+		if err := v.difference(&w.collector, v.replay(t, w)); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
 }

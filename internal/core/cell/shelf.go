@@ -10,7 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/stored"
 )
 
-// A rerun has no Governor, and may need a cell's memory for another within an epoch. That is possible once
+// A rerun, or a worker with a lane that is down, may need a cell's memory for another within an epoch. That is possible once
 // the cell has settled, for all that Close would then change lies outside its saved state.
 
 // shelfPieceBytes are written at a time.
@@ -43,10 +43,15 @@ func (c *Cell) Shelve(file stored.File) (err error) {
 	} else if !saver.Loadable() {
 		return errors.New("the part's state could not be loaded again")
 	}
-	kept := &shelf{state: file, wake: c.Wake(), waits: slices.Collect(c.Waits(math.MaxInt64)), calls: c.bookingCalls()}
+	c.ShelveSaved(file)
+	return nil
+}
+
+// ShelveSaved is Shelve for a caller that has just saved the cell itself.
+func (c *Cell) ShelveSaved(state stored.Bytes) {
+	kept := &shelf{state: state, wake: c.Wake(), waits: slices.Collect(c.Waits(math.MaxInt64)), calls: c.bookingCalls()}
 	c.job = job{live: true, program: c.program, listeners: c.listeners, shelf: kept, outbox: outbox{parcels: c.parcels, openedAt: c.openedAt}}
 	c.env.machines.Forget()
-	return nil
 }
 
 // ShelvedBytes returns the size of a shelved cell's state, and 0 for any other.

@@ -133,6 +133,8 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 				return false
 			}
 			s.compute(sl, limit)
+		case sl.image != nil && sl.entered && sl.at == s.current && next == nil:
+			return false
 		case sl.image != nil:
 			s.save(sl, sl.at.epoch, limit) // an image is saved at once
 			s.governed.recall(sl)
@@ -161,7 +163,13 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 				sl.listedOpen = true
 				s.open = append(s.open, sl)
 			}
-			return false
+			if !sl.ousted {
+				return false
+			}
+			// If it stays, more may have come while it was weighed.
+			if sl.ousted = false; s.governed.spill(sl) {
+				return false
+			}
 		default:
 			s.leave(sl)
 		}
@@ -173,7 +181,7 @@ func (s *Set) advance(sl *slot, limit int64) (more bool) {
 // so none outlives a decision that ends it.
 func (s *Set) enter(sl *slot) {
 	sl.cell.Begin(sl.at.epoch, sl.at.time, sl.at.rules)
-	sl.entered, sl.unsettled, sl.recalled = true, true, false
+	sl.entered, sl.unsettled, sl.recalled, sl.ousted = true, true, false, false
 	if sl.account != nil {
 		sl.account.Used(s.time)
 	}

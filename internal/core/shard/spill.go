@@ -17,7 +17,7 @@ const (
 	spillPieceBytes = 256 << 10
 )
 
-// image is a cell between two epochs, in the bytes that a checkpoint would hold.
+// image is a cell in the bytes that a checkpoint would hold. If its slot has entered an epoch, the cell is only shelved, and keeps its open block.
 type image struct {
 	bytecode string
 	state    stored.Bytes
@@ -37,6 +37,8 @@ type spilling struct {
 	recalled bool
 	// unwritable says that the disk has refused it since the last Weigh.
 	unwritable bool
+	// ousted says that it is to leave in its next turn, if it then waits for a marker.
+	ousted bool
 }
 
 func (sl *slot) live() bool    { return sl.image != nil || sl.away || sl.cell.Live() }
@@ -62,13 +64,23 @@ func (g *Governed) Evict(ids []model.CellID) (any bool) {
 	return any
 }
 
+// Oust is Evict for the cells that wait for a marker. They are loaded again to close their epoch, so this is for when the marker is overdue.
+func (g *Governed) Oust(ids []model.CellID) {
+	for _, id := range ids {
+		if sl := g.byID[id]; sl != nil && sl.listedOpen && !sl.away && sl.leaving() {
+			sl.ousted = true
+			g.enqueue(sl)
+		}
+	}
+}
+
 // AwaitsMarker reports whether a cell has done all that the open epoch holds so far.
 func (g *Governed) AwaitsMarker(id model.CellID) bool {
 	sl := g.byID[id]
 	return sl != nil && sl.listedOpen
 }
 
-// spill sends a cell that is between two epochs to the disk, if its account says so.
+// spill sends a cell that has settled to the disk, if its account says so.
 func (g *Governed) spill(sl *slot) (left bool) {
 	if !sl.leaving() || sl.saver != nil || !sl.cell.Live() {
 		return false
@@ -77,7 +89,7 @@ func (g *Governed) spill(sl *slot) (left bool) {
 	if g.weigh(sl); !sl.leaving() {
 		return false
 	}
-	c, env, size := sl.cell, g.errandsEnv(), sl.weight
+	c, env, size, entered := sl.cell, g.errandsEnv(), sl.weight, sl.entered
 	var saved *image
 	sl.away = true
 	g.governor.Away(Errand{Fuel: size, Rank: Short, Work: func() {
@@ -85,10 +97,15 @@ func (g *Governed) spill(sl *slot) (left bool) {
 		if file, err := g.governor.Create(size); err == nil {
 			saved = write(c, file)
 		}
+		if saved != nil && entered {
+			c.ShelveSaved(saved.state)
+		}
 	}, Back: func(time.Duration) {
 		if sl.unwritable = saved == nil; !sl.unwritable {
-			sl.account.Close()
-			sl.cell, sl.account, sl.granted, sl.asking = cell.New(sl.id, g.env), nil, 0, false
+			if sl.account.Close(); !entered {
+				sl.cell = cell.New(sl.id, g.env)
+			}
+			sl.account, sl.granted, sl.asking = nil, 0, false
 			sl.image, sl.savedBytes, sl.flying = saved, saved.state.Size(), flying{}
 			g.spilled++
 		}
@@ -135,11 +152,17 @@ func (g *Governed) recall(sl *slot) {
 		g.hold(sl)
 		return
 	}
-	id, saved, env := sl.id, sl.image, g.errandsEnv()
-	var c *cell.Cell
+	id, c, saved, env, entered := sl.id, sl.cell, sl.image, g.errandsEnv(), sl.entered
 	var err error
 	sl.away = true
-	g.governor.Away(Errand{Fuel: sl.weight, Rank: Short, Work: func() { c, err = read(id, saved, env) }, Back: func(time.Duration) {
+	g.governor.Away(Errand{Fuel: sl.weight, Rank: Short, Work: func() {
+		if entered {
+			c.Use(env)
+			err = c.Unshelve()
+		} else {
+			c, err = read(id, saved, env)
+		}
+	}, Back: func(time.Duration) {
 		switch {
 		case g.closed:
 		case err != nil:
@@ -147,7 +170,7 @@ func (g *Governed) recall(sl *slot) {
 			g.governor.Lost(id, err)
 			return
 		default:
-			sl.cell, sl.image, sl.stay, sl.recalled, sl.weighDue = c, nil, stayFuel*sl.weight, true, true
+			sl.cell, sl.image, sl.stay, sl.recalled, sl.weighDue = c, nil, stayFuel*sl.weight, !entered, true
 			sl.flightsDue = true
 			if g.spilled--; saved.unread {
 				g.moveOn(sl, sl.at.epoch-1)

@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/stored"
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
+	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	busyBacklog = 96 << 20
 	// While some cell is that many epochs behind, inputs are copied out of their feed.
 	farBehind = 20
+	// After overdueAfter without a marker, the cells that wait for it give up their memory to others. Even an idle lane has two in that time.
+	overdueAfter = 2 * logbook.IdleEpoch
 	// smallBacklog is not worth a look at the memory.
 	smallBacklog = 1 << 20
 )
@@ -131,6 +134,9 @@ func (c *shardCopy) review() {
 		g.bytes = max(1, c.cells.Weigh())
 	} else {
 		g.bytes = max(1, c.cells.Size())
+	}
+	if c.env.Uptime() > c.commands.freshAt+overdueAfter {
+		c.cells.Oust(g.pool.Leaving(g))
 	}
 	c.sendCensus()
 	c.sendBacklogs()

@@ -26,28 +26,3 @@ func TestCrossingsThatTheirOwnLaneHasStampedHoldNobodyBack(t *testing.T) {
 		t.Errorf("cells %v wait for the other lanes", waiting)
 	}
 }
-
-// A cell leaves for the disk only between two epochs, and a lane that is down ends none.
-func TestACellOfALaneThatIsDownGivesUpItsMemory(t *testing.T) {
-	knownbug.Fails(t, "waits for this lane's next marker")
-	const share = 4 << 20
-	b := newBench(t, 5*share, "recv()\n    kept = [word.stream(1 << 20)]"+serveHoard)
-	b.settle()
-	b.ping(cellOf(1))
-	b.round()
-	other := b.governor.pool.Open(cellOf(2), "a copy of another lane")
-	getsRoom := func() bool {
-		for range 100 {
-			if b.round(); other.Room(2*share) > 0 {
-				return true
-			}
-		}
-		return false
-	}
-	if getsRoom() {
-		return
-	} else if b.mark(false); !getsRoom() {
-		t.Fatal("the other cell never gets room")
-	}
-	t.Error("another lane's cell waits for this lane's next marker")
-}

@@ -1,7 +1,7 @@
 // Package budget keeps the cells of one worker within its memory.
 //
 // When they outgrow their share, the largest and idlest are told to leave for the disk, and come back when
-// they have work. But a cell can be saved only between two epochs, and may grow to its limit before that.
+// they have work. But a cell can be saved only once it has settled, and may grow to its limit before that.
 // So one cell at a time, the runner, may pass the share. The others that would grow wait, and then the
 // runner leaves too. Whatever the cells want together, only one has to fit in what is left.
 package budget

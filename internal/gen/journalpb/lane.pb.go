@@ -1536,8 +1536,10 @@ type LaneState struct {
 	Audits        *Audits `protobuf:"bytes,43,opt,name=audits,proto3" json:"audits,omitempty"`
 	// As in Digests.
 	DeliveredEpoch uint64 `protobuf:"varint,44,opt,name=delivered_epoch,json=deliveredEpoch,proto3" json:"delivered_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, balances begins after this epoch, and those of the earlier unchained ones are left out. Since semantics 7.
+	BalancesAfter uint64 `protobuf:"varint,410,opt,name=balances_after,json=balancesAfter,proto3" json:"balances_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneState) Reset() {
@@ -1741,6 +1743,13 @@ func (x *LaneState) GetAudits() *Audits {
 func (x *LaneState) GetDeliveredEpoch() uint64 {
 	if x != nil {
 		return x.DeliveredEpoch
+	}
+	return 0
+}
+
+func (x *LaneState) GetBalancesAfter() uint64 {
+	if x != nil {
+		return x.BalancesAfter
 	}
 	return 0
 }
@@ -2152,7 +2161,7 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\fresume_index\x18\x05 \x01(\x04R\vresumeIndex\x12\x18\n" +
 	"\aindexes\x18\x06 \x03(\x04R\aindexes\x122\n" +
 	"\x06layout\x18\a \x01(\v2\x1a.reprise.journal.v1.LayoutR\x06layout\x12\x16\n" +
-	"\x06digest\x18\b \x01(\x06R\x06digest\"\x93\b\n" +
+	"\x06digest\x18\b \x01(\x06R\x06digest\"\xbb\b\n" +
 	"\tLaneState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x124\n" +
@@ -2180,7 +2189,8 @@ const file_reprise_journal_v1_lane_proto_rawDesc = "" +
 	"\tundecided\x18) \x01(\x04R\tundecided\x12%\n" +
 	"\x0ereceipts_index\x18* \x01(\x04R\rreceiptsIndex\x122\n" +
 	"\x06audits\x18+ \x01(\v2\x1a.reprise.journal.v1.AuditsR\x06audits\x12'\n" +
-	"\x0fdelivered_epoch\x18, \x01(\x04R\x0edeliveredEpoch\"j\n" +
+	"\x0fdelivered_epoch\x18, \x01(\x04R\x0edeliveredEpoch\x12&\n" +
+	"\x0ebalances_after\x18\x9a\x03 \x01(\x04R\rbalancesAfter\"j\n" +
 	"\bReceipts\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\x04R\x05cells\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12\x14\n" +

@@ -8,7 +8,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
-	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A stall lasts for stalledFor epochs, and these two of its segments are compared. The first few hold its digests, and would be no measure.
@@ -46,30 +45,31 @@ func (r *replica) ledgerAfter(t *testing.T, segment uint64) (indexedBytes int, a
 	return int(summary.Resume.Size), archived
 }
 
-func (r *replica) checkGrowth(t *testing.T, inArchive bool) {
+func (r *replica) checkGrowth(t *testing.T) {
 	indexed, archived := r.ledgerAfter(t, earlySegment)
 	indexedLater, archivedLater := r.ledgerAfter(t, lateSegment)
 	if indexedLater > 2*indexed {
 		t.Errorf("the index's ledger grew from %d to %d bytes", indexed, indexedLater)
 	}
-	if inArchive && len(archivedLater) > 2*len(archived) {
+	if len(archivedLater) > 2*len(archived) {
 		t.Errorf("the archive's ledger grew from %d to %d bytes", len(archived), len(archivedLater))
 	}
 }
 
 func TestASegmentDoesNotGrowWithTheLengthOfAStall(t *testing.T) {
-	besideAStall(t, 0).checkGrowth(t, true)
-	besideAStall(t, 7).checkGrowth(t, false)
+	besideAStall(t, 0).checkGrowth(t)
 }
 
 func TestNorDoesAnArchivedOneWhoseLaneSendsCrossings(t *testing.T) {
-	knownbug.Fails(t, "the archive's ledger grew")
-	besideAStall(t, 7).checkGrowth(t, true)
+	besideAStall(t, 7).checkGrowth(t)
 }
 
 func TestALogThatBeginsWithinAStallHasWhatARecoveryAndTheChainNeed(t *testing.T) {
 	r := besideAStall(t, 7)
-	_, archived := r.ledgerAfter(t, lateSegment)
+	archived, err := r.Archive.Base(t.Context(), r.Index, lateSegment)
+	if err != nil {
+		t.Fatal(err)
+	}
 	begun, err := ledger.Load(1, archived)
 	if err != nil {
 		t.Fatal(err)
@@ -107,7 +107,7 @@ func TestALogThatLetsPartOfAStallGoKeepsItsDigests(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if books.Index != segment.End.Index || books.FirstUnchained() != 1 || books.Verified != books.Seal.Epoch {
+	if books.Index != segment.End.Index || books.FirstUnchained() != 1 || books.Verified != books.Seal.Epoch || books.Balance(1) != 7 {
 		t.Errorf("after entry %d, it has the digests of epochs %d to %d of %d", books.Index, books.FirstUnchained(), books.Verified, books.Seal.Epoch)
 	}
 }

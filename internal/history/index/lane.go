@@ -393,7 +393,10 @@ func (l *Lane) closeSegment() error {
 		unfiled = append(unfiled, summary)
 	}
 	if err == nil {
-		l.update(func() { l.open, l.unfiled = newBuilder(done.number+1, done.books, done.unmatched), unfiled })
+		l.update(func() {
+			done.books.Shed()
+			l.open, l.unfiled = newBuilder(done.number+1, done.books, done.unmatched), unfiled
+		})
 	}
 	return err
 }

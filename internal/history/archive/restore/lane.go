@@ -88,7 +88,7 @@ func (s *source) beginLane(ctx context.Context, log *wal.Log, files disk.FS, pla
 	err := plan.writePacks(ctx, files)
 	if err == nil && plan.inherited > 0 {
 		w.batch.Snapshot = &wal.Snapshot{Index: plan.base, Term: term, Members: &journalpb.Members{Voters: slices.Sorted(slices.Values(voters))}}
-		w.batch.Snapshot.Data, err = s.Archive().State(ctx, plan.id, plan.inherited-1)
+		w.batch.Snapshot.Data, err = s.Archive().Base(ctx, plan.index, plan.inherited-1)
 	}
 	return w, err
 }

@@ -78,7 +78,7 @@ func (l laneLog) begin(whole uint64) (*historypb.ReachResponse, model.Epoch, err
 	}
 	r := &historypb.ReachResponse{
 		Last: l.entryID(first - 1), Epoch: uint64(books.Seal.Epoch), Verified: uint64(books.Verified), Settled: uint64(books.Seal.Settled),
-		First: max(whole, uint64(books.Seal.Chained)) + 1, Unbalanced: books.Divergences,
+		First: max(whole, uint64(books.BalancesAfter())) + 1, Unbalanced: books.Divergences,
 	}
 	for epoch := r.First; epoch <= r.Epoch; epoch++ {
 		r.Times, r.Balances = append(r.Times, 0), append(r.Balances, books.Balance(model.Epoch(epoch)))

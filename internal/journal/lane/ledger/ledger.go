@@ -36,8 +36,9 @@ type Ledger struct {
 	Delivered model.Epoch
 	// Unchained holds the lane digests of the last epochs through Verified.
 	Unchained []model.Hash
-	// balances are for the epochs after Seal.Chained.
-	balances []uint64
+	// balances are for the epochs after BalancesAfter. Those through shedThrough have been left out.
+	balances    []uint64
+	shedThrough model.Epoch
 	// Checkpoints holds each shard's latest complete checkpoint, or nil.
 	Checkpoints []*journalpb.CheckpointRef
 	// Lasting holds each shard's latest checkpoint that is not a passing one, or nil.
@@ -177,7 +178,7 @@ func (l *Ledger) applySeal(in *model.Input) error {
 	if seal.Checkpoint || l.Seal.Epoch == 0 {
 		l.CheckpointTime = seal.Time
 	}
-	l.balances = l.balances[min(seal.Chained-l.Seal.Chained, model.Epoch(len(l.balances))):]
+	l.balances = l.balances[min(max(seal.Chained, l.shedThrough)-l.BalancesAfter(), model.Epoch(len(l.balances))):]
 	l.Seal, l.Reshaped = seal, false
 	l.Streams.Advance(seal)
 	l.dropChained(seal.Chained)
@@ -200,17 +201,20 @@ func (l *Ledger) forgetDivergences(chained model.Epoch) {
 // epoch, less those stamped in it. It is final once the epoch is settled, and
 // then sums to zero over all lanes unless a copy sent something wrong.
 func (l *Ledger) Balance(epoch model.Epoch) uint64 {
-	if at := epoch - l.Seal.Chained - 1; at < model.Epoch(len(l.balances)) {
+	if at := epoch - l.BalancesAfter() - 1; at < model.Epoch(len(l.balances)) {
 		return l.balances[at]
 	}
 	return 0
 }
 
+// BalancesAfter returns the last epoch whose Balance is not known. That is Seal.Chained, unless the ledger has been Shed.
+func (l *Ledger) BalancesAfter() model.Epoch { return max(l.Seal.Chained, l.shedThrough) }
+
 func (l *Ledger) addBalance(epoch model.Epoch, marks uint64) {
-	if epoch <= l.Seal.Chained || marks == 0 {
+	if epoch <= l.BalancesAfter() || marks == 0 {
 		return
 	}
-	at := int(epoch - l.Seal.Chained - 1)
+	at := int(epoch - l.BalancesAfter() - 1)
 	l.balances = append(l.balances, make([]uint64, max(0, at+1-len(l.balances)))...)
 	l.balances[at] += marks
 }
@@ -255,9 +259,7 @@ func (l *Ledger) applyDigests(body []byte) error {
 	}
 	// A restore may have cut the epochs short.
 	l.Delivered = max(l.Delivered, model.Epoch(min(d.DeliveredEpoch, d.ThroughEpoch)))
-	for i, marks := range d.Sent {
-		l.addBalance(model.Epoch(d.FromEpoch)+model.Epoch(i), marks)
-	}
+	l.addSent(d)
 	for l.Verified < model.Epoch(d.ThroughEpoch) {
 		l.Verified++
 		n := 0
@@ -267,6 +269,12 @@ func (l *Ledger) applyDigests(body []byte) error {
 		l.Unchained, cells = append(l.Unchained, model.LaneDigest(cells[:n])), cells[n:]
 	}
 	return nil
+}
+
+func (l *Ledger) addSent(d *journalpb.Digests) {
+	for i, marks := range d.Sent {
+		l.addBalance(model.Epoch(d.FromEpoch)+model.Epoch(i), marks)
+	}
 }
 
 func (l *Ledger) addStates(states []*journalpb.StateDigest) error {

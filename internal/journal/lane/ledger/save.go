@@ -27,32 +27,6 @@ func CheckTopology(t *journalpb.Topology) error {
 // Save returns the ledger as an encoded journalpb.LaneState.
 func (l *Ledger) Save() []byte { return l.Streams.saveInto(l.stateButStreams()) }
 
-// mostBaseDigests is far more than the epochs that await their hash in a sound cluster.
-const mostBaseDigests = 1024
-
-// SaveBase is Save for the end of an archived segment. The digests of unchained epochs grow without end while a lane is down, so it
-// has them only while they are few. Their balances stay: by those a recovery tells whether another lane's log lacks stamps.
-func (l *Ledger) SaveBase() []byte {
-	if l.HasDigests() && len(l.Unchained) <= mostBaseDigests {
-		return l.Save()
-	}
-	return l.saveWith(l.balances)
-}
-
-// HasDigests reports whether the ledger has the digest of every verified epoch that it does not know to be chained.
-func (l *Ledger) HasDigests() bool { return l.FirstUnchained() <= max(l.Seal.Chained, l.Chained)+1 }
-
-// SavePlace is Save for an index, which needs neither digests nor balances.
-func (l *Ledger) SavePlace() []byte { return l.saveWith(nil) }
-
-func (l *Ledger) saveWith(balances []uint64) []byte {
-	lean := *l
-	if rules.Of(l.Seal).BoundsSegments() {
-		lean.Unchained, lean.balances = nil, balances
-	}
-	return lean.Save()
-}
-
 // SaveLater returns a function that gives what Save does now. Any goroutine may call that, and so do most of the work.
 func (l *Ledger) SaveLater() func() []byte {
 	state, streams := proto.CloneOf(l.stateButStreams()), l.Streams.Clone()
@@ -72,6 +46,9 @@ func (l *Ledger) stateButStreams() *journalpb.LaneState {
 		Inputs: l.Inputs, Crossings: l.Crossings, Bytes: l.Bytes, CarriedBytes: l.CarriedBytes,
 		Topology: l.Topology, ChainedEpoch: uint64(l.Chained), Hash: l.Hash[:], CheckpointTime: int64(l.CheckpointTime),
 		ReceiptsIndex: l.audits.last, Audits: l.audits.save(),
+	}
+	if l.shedThrough > l.Seal.Chained {
+		state.BalancesAfter = uint64(l.shedThrough)
 	}
 	if l.Seal.Epoch > 0 {
 		seal := l.Seal.Input(model.KindSeal)
@@ -116,6 +93,7 @@ func Load(lane model.LaneID, saved []byte) (*Ledger, error) {
 	l.Inputs, l.Crossings, l.Bytes, l.CarriedBytes = state.Inputs, state.Crossings, state.Bytes, state.CarriedBytes
 	l.Topology, l.Chained, l.CheckpointTime = state.Topology, model.Epoch(state.ChainedEpoch), model.Time(state.CheckpointTime)
 	l.audits, l.Delivered = loadAudits(&state), model.Epoch(state.DeliveredEpoch)
+	l.shedThrough = model.Epoch(state.BalancesAfter)
 	copy(l.Hash[:], state.Hash)
 	return l, nil
 }

@@ -12,6 +12,8 @@ It may then use the reserve down to its last quarter, and a full node asks for o
 
 The node asks again after 2 s, and doubles the gap up to an hour. That covers a skipped checkpoint. If another program fills the disk, it costs eleven more lasting checkpoints, and then one an hour.
 
+That checkpoint must fit. Jobs may have kept all that they were sent, so a node [keeps as much free](bugs/a-large-checkpoint-kept-a-disk-full.md) as it has logged since its last lasting checkpoint, and asks for the next while there is room.
+
 ## Options
 
 | Option | Verdict |
@@ -26,7 +28,7 @@ Each figure is one run of `TestFullDisksRecoverUnaidedOnceTheArchiveIsBack`: thr
 
 ## Limit
 
-A checkpoint that adds over 192 MiB does not fit. The node first compacts behind the last one that it has, which is enough unless the disk filled within one period. Otherwise it needs room.
+A checkpoint does not fit if jobs have made over 64 MiB more state than they were sent since the last lasting one, and the disk is full. The node first compacts behind the last one that it has, which is nearly always enough. Otherwise it needs room.
 
 ## Second reading
 

@@ -196,7 +196,7 @@ func (f *fetcher) ask() {
 		for i := len(f.queue) - 1; i >= 0 && len(f.transfers) < packsAtOnce; i-- {
 			f.begin(f.queue[i])
 		}
-		f.idle = len(f.transfers) < packsAtOnce && f.log.Writable()
+		f.idle = len(f.transfers) < packsAtOnce && f.log.AboveReserve()
 	}
 	for _, t := range f.transfers {
 		for ; t.flying < piecesInFlight && t.asked < len(t.have); t.asked++ {
@@ -237,7 +237,7 @@ func (f *fetcher) beginOverdue() {
 // mayKeep lets lasting packs use the disk's reserve, since a node needs them before it can compact.
 // Those of an upload get a ration of it, or a lane whose majority is full would have no later checkpoint.
 func (f *fetcher) mayKeep(w *want) bool {
-	return f.log.Writable() || w.lasting && !f.log.Exhausted() ||
+	return f.log.AboveReserve() || w.lasting && !f.log.Exhausted() ||
 		!w.committed && f.ration.Allows(f.log, f.files.Lane, f.roles.Lanes, int64(w.pack.Size))
 }
 
@@ -323,7 +323,7 @@ func (f *fetcher) got(from actor.Addr, m *meshpb.GotPiece) {
 func (f *fetcher) save() {
 	if len(f.arrivals) == 0 {
 		return
-	} else if f.log.Writable() {
+	} else if f.log.AboveReserve() {
 		f.ask()
 	}
 	err := f.files.save(f.unsaved...)
@@ -332,8 +332,8 @@ func (f *fetcher) save() {
 			f.cannotKeep(t, err)
 			continue
 		}
-		if f.added(t.want); !t.committed && !f.log.Writable() {
-			f.ration.Used += int64(t.pack.Size)
+		if f.added(t.want); !t.committed {
+			f.ration.Use(f.log, int64(t.pack.Size))
 		}
 		if !t.gone {
 			f.forget(t.want)

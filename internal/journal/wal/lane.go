@@ -53,6 +53,9 @@ type lane struct {
 	snapshotData    []byte
 	tail            tail
 	unreadable      uint64 // the entry that a reader last failed on, or 0
+	// appended counts the bytes of the entries since Open, and before has that count at the start of each segment.
+	appended uint64
+	before   runs
 }
 
 func (l *lane) term(index uint64) uint64 {
@@ -101,6 +104,10 @@ func (l *lane) replay(r record, segment uint64) bool {
 func (l *lane) append(e Entry, segment uint64) {
 	l.last = e.Index
 	l.terms.setFrom(e.Index, e.Term)
+	if previous, _ := l.segments.at(e.Index - 1); previous != segment || len(l.before.starts) == 0 {
+		l.before.setFrom(e.Index, l.appended)
+	}
+	l.appended += uint64(len(e.Data))
 	l.segments.setFrom(e.Index, segment)
 	l.members = l.members[:l.changesThrough(e.Index-1)]
 	if e.Members != nil {
@@ -120,6 +127,7 @@ func (l *lane) rebase(index, term uint64, members *journalpb.Members) {
 	l.base = index
 	l.terms.dropBefore(index)
 	l.segments.dropBefore(index + 1)
+	l.before.dropBefore(index + 1)
 	if l.last == index {
 		l.segments = runs{}
 	}

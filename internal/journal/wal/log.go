@@ -83,6 +83,7 @@ type Log struct {
 	writable     atomic.Bool
 	exhausted    atomic.Bool
 	archived     atomic.Bool
+	room         room
 	indexes      *lru.Cache[uint64, *journalpb.SegmentIndex] // of segments that have been left
 	patchIndexes *lru.Cache[patchFile, *journalpb.SegmentIndex]
 
@@ -197,7 +198,7 @@ func (l *Log) Damage(id model.LaneID) uint64 {
 	return l.peek(id).unreadable
 }
 
-// Writable reports whether the disk takes writes and has more than the reserve free.
+// Writable reports whether the disk takes writes, and has more free than the reserve and the room for the next checkpoint.
 func (l *Log) Writable() bool { return l.writable.Load() }
 
 // Exhausted reports whether less than a quarter of the reserve is left, which only compaction should use.

@@ -8,8 +8,7 @@ const rationParts = 16
 // Ration is what a lane's new checkpoints may take of the reserve, since a log is compacted only behind one.
 // It is renewed only when the lane has been compacted, so an outage of the archive costs one, however long it lasts.
 type Ration struct {
-	// Used is for the caller to add to.
-	Used  int64
+	used  int64
 	first uint64
 }
 
@@ -22,7 +21,14 @@ func (r *Ration) Allows(log *Log, lane model.LaneID, lanes int, bytes int64) boo
 	if lane != model.ControlLane {
 		limit /= int64(max(1, lanes-1))
 	}
-	return !log.Exhausted() && (log.archived.Load() || r.Used+bytes <= limit)
+	return log.AboveReserve() || !log.Exhausted() && (log.archived.Load() || r.used+bytes <= limit)
+}
+
+// Use counts bytes that have been written, if they came out of the reserve.
+func (r *Ration) Use(log *Log, bytes int64) {
+	if !log.AboveReserve() {
+		r.used += bytes
+	}
 }
 
 // SetArchived says whether the archive has caught up with the log. A checkpoint then frees the log before it, and so needs no ration.

@@ -229,9 +229,3 @@ func (l *Log) removeUnused() {
 		}
 	}
 }
-
-func (l *Log) hasRoom() bool {
-	free, err := l.fs.Free()
-	l.exhausted.Store(err == nil && free < l.options.ReserveBytes/4)
-	return err == nil && free >= l.options.ReserveBytes
-}

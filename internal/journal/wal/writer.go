@@ -96,6 +96,7 @@ func (w *writer) commitBatch() bool {
 // watch publishes whether the log is writable, and keeps looking while it is not.
 func (w *writer) watch() {
 	writable := w.room && !w.failing
+	w.log.room.failing.Store(w.failing)
 	if w.log.writable.Swap(writable) != writable {
 		w.env.Log().Warn("the log's disk changed state", "writable", writable, "reserve_bytes", w.log.options.ReserveBytes)
 	}

@@ -81,7 +81,7 @@ func (d *Desk) mayUseReserve(inputs []byte) bool {
 		}
 	}
 	r.bytes -= crossings
-	d.log.Ration.Used += chunks
+	d.log.Ration.Use(d.log.Store, chunks)
 	// A producer that was refused sends empty offers, until one is taken.
 	return len(inputs) > 0 || open
 }

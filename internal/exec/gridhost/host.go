@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
+	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/history/cache"
@@ -49,6 +50,9 @@ type Host struct {
 	losses    []lossSample
 	// save is the checkpoint that is being made, if one is.
 	save *save
+	// files, if set, take the decisions of a stall. unread says why some did not come back.
+	files  *spill.Store
+	unread error
 }
 
 type tick struct{}
@@ -154,8 +158,8 @@ func (h *Host) flush() {
 }
 
 func (h *Host) pushMarkers() {
-	if !h.unvouched {
-		h.markers.push(h.env)
+	if !h.unvouched && h.unread == nil {
+		h.unread = h.markers.push(h.env)
 	}
 }
 
@@ -167,12 +171,17 @@ func (*Host) Lengthy() {}
 func (h *Host) upload() { h.subscriber.Upload(h.leading(), h.seal.Chained) }
 
 func (h *Host) tick() {
+	if h.unread != nil {
+		h.env.Log().Error("the grid's decisions cannot be read back from the disk; starting again from a checkpoint", "error", h.unread)
+		h.unread, h.save, h.queries.waiting = nil, nil, nil
+		h.subscriber.Begin()
+	}
 	h.subscriber.Tick()
 	if h.subscriber.Restored() {
 		h.upload()
 		h.reportSilentAgents()
 		h.sampleLosses()
-		h.toOwnLane(control.Congested(h.markers.congested()))
+		h.toOwnLane(h.markers.congestion())
 		h.toOwnLane(control.GridAt(h.seal.Epoch))
 		if h.leading() {
 			h.toOwnLane(control.LiveJobs(h.live.owners.Clone()))
@@ -212,7 +221,9 @@ func (h *Host) Advance(seal model.Seal, _ *model.Input) error {
 	hadInputs := h.unsealed
 	h.seal, h.unsealed = seal, false
 	h.markers.add(seal, h.grid.Decide(seal))
-	h.pushMarkers()
+	if h.pushMarkers(); h.files != nil && h.markers.stall.Lasts() {
+		h.markers.shelve(h.files.CreateBrief)
+	}
 	if hadInputs {
 		h.toOwnLane(control.GridAt(seal.Epoch))
 		if !h.leading() {

@@ -1,6 +1,7 @@
 package gridhost
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/control"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
@@ -19,10 +22,8 @@ const (
 	markersBytes = 1 << 20
 	// pieceBytes closes one piece of an epoch that is too large for an entry.
 	pieceBytes = 8 << 20
-	// The host is congested when it holds congestedBytes, and they go back more than congestedEpochs.
-	// That is a minute, so neither a burst of starts nor a copy that catches up after a takeover counts.
-	congestedBytes  = 128 << 20
-	congestedEpochs = 6000
+	// The host is congested when it holds congestedBytes, and they go back more than control.FarBehind.
+	congestedBytes = 128 << 20
 	// heldOverhead is about what an epoch or a decision takes in memory besides its body.
 	heldOverhead = 128
 	// A resting lane is sent markers without decisions once in restingGap of logical time. The hashes lag by that much more.
@@ -37,6 +38,12 @@ type markers struct {
 	epochs   []decided
 	bytes    int
 	watchers []*markerWatcher
+
+	// blocks come before first. unshelved says that the disk has refused the next.
+	stall        gate.Stall
+	blocks       []block
+	shelvedBytes int
+	unshelved    bool
 }
 
 type decided struct {
@@ -56,6 +63,7 @@ type markerWatcher struct {
 	// asked is the lane's place, as it last named it. pieceSent says that the piece which follows is on its way.
 	asked     *meshpb.WatchMarkers
 	pieceSent bool
+	loaded    loaded
 }
 
 func (m *markers) add(seal model.Seal, decisions []model.Input) {
@@ -67,15 +75,30 @@ func (m *markers) add(seal model.Seal, decisions []model.Input) {
 		next.bytes += heldOverhead + len(decisions[i].Body)
 	}
 	m.epochs, m.bytes = append(m.epochs, next), m.bytes+next.bytes
-	for m.first <= seal.Chained {
+	m.stall.Note(seal)
+	if m.dropBlocks(seal.Chained); m.first <= seal.Chained {
+		m.pass(int(seal.Chained + 1 - m.first))
+		m.unshelved = false
+	}
+}
+
+// pass drops the first epochs that are in memory.
+func (m *markers) pass(epochs int) {
+	for range epochs {
 		m.bytes -= m.epochs[0].bytes
 		m.epochs[0] = decided{}
 		m.first, m.epochs = m.first+1, m.epochs[1:]
 	}
 }
 
-func (m *markers) congested() bool {
-	return m.bytes > congestedBytes && len(m.epochs) > congestedEpochs
+func (m *markers) congestion() control.Congestion {
+	switch {
+	case m.bytes > congestedBytes && (m.unshelved || len(m.epochs) > control.FarBehind):
+		return control.InMemory
+	case m.bytes+m.shelvedBytes > congestedBytes && int(m.first-m.oldest())+len(m.epochs) > control.FarBehind:
+		return control.OnDisk
+	}
+	return control.Uncongested
 }
 
 func (m *markers) watch(env actor.Env, from actor.Addr, msg *meshpb.WatchMarkers) {
@@ -94,36 +117,42 @@ func (m *markers) watch(env actor.Env, from actor.Addr, msg *meshpb.WatchMarkers
 	w.limit, w.expires = after+markersAhead, env.Uptime()+watchLease
 }
 
-func (m *markers) push(env actor.Env) {
+// push fails if the disk does.
+func (m *markers) push(env actor.Env) (err error) {
 	now := env.Uptime()
 	m.watchers = slices.DeleteFunc(m.watchers, func(w *markerWatcher) bool { return now > w.expires })
 	for _, w := range m.watchers {
-		m.pushTo(env, w)
+		err = cmp.Or(err, m.pushTo(env, w))
 	}
+	return err
 }
 
-func (m *markers) pushTo(env actor.Env, w *markerWatcher) {
+func (m *markers) pushTo(env actor.Env, w *markerWatcher) error {
 	last := min(m.first+model.Epoch(len(m.epochs))-1, w.limit)
 	for w.asked.Resting && last > w.sent && last >= m.first && last < w.limit && !m.epochs[last-m.first].concerns(w.lane) {
 		last--
 	}
-	for w.sent+1 >= m.first && w.sent < last {
+	for w.sent+1 >= m.oldest() && w.sent < last {
 		msg := &meshpb.Markers{First: uint64(w.sent + 1)}
 		for size := 0; w.sent < last && size < markersBytes; w.sent++ {
-			next := &m.epochs[w.sent+1-m.first]
+			next, err := m.next(w)
+			if err != nil {
+				return err
+			}
 			if !next.fits(w.lane) {
-				break
+				if len(msg.Entries) > 0 {
+					break
+				}
+				w.sendPiece(env, next)
+				return nil
 			}
 			// Programs and arguments shrink well, and a burst of them would fill this node's link.
 			entry := s2.EncodeSnappy(nil, next.entry(w.lane))
 			msg.Entries, size = append(msg.Entries, entry), size+len(entry)
 		}
-		if len(msg.Entries) == 0 {
-			w.sendPiece(env, &m.epochs[w.sent+1-m.first])
-			return
-		}
 		env.Send(w.addr, msg)
 	}
+	return nil
 }
 
 // sendPiece gives a lane that has come to an epoch the one piece of it that it asks for.

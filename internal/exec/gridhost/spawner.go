@@ -1,11 +1,18 @@
 package gridhost
 
 import (
+	"log/slog"
+
+	"github.com/reprise-grid/reprise/internal/exec/worker/spill"
 	"github.com/reprise-grid/reprise/internal/history/cache"
 	"github.com/reprise-grid/reprise/internal/journal/history"
+	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
+
+// diskReserve is left to the log.
+const diskReserve = 2 * wal.DefaultReserveBytes
 
 // Spawner starts the grid hosts of one run of a journal node.
 type Spawner struct {
@@ -28,5 +35,9 @@ func (s *Spawner) Spawn(env actor.Env, fs disk.FS) {
 		s.records = cache.Start(env, fs, s.TelemetryBytes)
 	}
 	records := s.records
-	env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor { return New(env, records, &s.Changes, s.ContainsPanics) })
+	env.Spawn(actor.PortGrid, func(env actor.Env) actor.Actor {
+		h := New(env, records, &s.Changes, s.ContainsPanics)
+		h.files = spill.New(fs, diskReserve, slog.New(slog.DiscardHandler))
+		return h
+	})
 }

@@ -142,6 +142,8 @@ func (c *shardCopy) review() {
 	c.sendBacklogs()
 	c.sendSenders()
 	settled := c.subscriber.News.Settled
+	c.outputs.book.Stalled = c.outbox.stall.Lasts()
+	c.outbox.noteStamps(c.outputs.book)
 	c.outbox.forget(settled)
 	// Only later epochs wait, or the next one could never settle.
 	unsettled := slices.DeleteFunc(c.outbox.hoarders(settled), func(id model.CellID) bool {

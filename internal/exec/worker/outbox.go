@@ -15,14 +15,16 @@ import (
 	"github.com/reprise-grid/reprise/internal/exec/worker/budget"
 	"github.com/reprise-grid/reprise/internal/exec/worker/vouch"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/packs"
 )
 
 const (
 	// Past maxUnsettled bytes in one outbox, the cells that have more than hoardBytes there wait.
-	// That also bounds the decisions that the grid holds for those epochs.
 	maxUnsettled = 64 << 20
 	hoardBytes   = 256 << 10
+	// In a stall, it lets go of the crossings that have arrived once it has stalledBytes of them.
+	stalledBytes = 8 << 20
 	// An outbox is written in windows of about this size.
 	windowBytes = 256 << 10
 	// An outbox that has shrunk keeps room for a few times keptCrossings.
@@ -38,9 +40,9 @@ type outbox struct {
 
 	sent []kept
 	// onDisk counts those whose bodies are there.
-	onDisk int
-	// forgotten has, for each epoch, the sum of the terms of the crossings that were let go early.
-	forgotten map[model.Epoch]uint64
+	onDisk    int
+	forgotten forgotten
+	stall     gate.Stall
 	// cuts are the markers whose checkpoints are still being saved.
 	cuts   []model.Seal
 	latest model.Seal
@@ -52,7 +54,12 @@ type kept struct {
 	shelved stored.Bytes
 	// forgotten says that the outbox had no room for it anywhere, so it is in memory only until it has arrived.
 	forgotten bool
+	// stamped says that it has arrived, and has met a stall.
+	stamped bool
 }
+
+// spare reports whether only a checkpoint can need it, and its cell should not wait for that.
+func (k *kept) spare(settled model.Epoch) bool { return k.stamped || k.Epoch <= settled }
 
 func (k *kept) bodyBytes() int64 {
 	if k.shelved != nil {
@@ -71,7 +78,7 @@ func (k *kept) read() (in model.Input, err error) {
 }
 
 func newOutbox(g *governor) outbox {
-	return outbox{governor: g, purse: g.pool.NewPurse(), forgotten: map[model.Epoch]uint64{}}
+	return outbox{governor: g, purse: g.pool.NewPurse()}
 }
 
 func (o *outbox) add(in *model.Input) kept {
@@ -83,7 +90,7 @@ func (o *outbox) add(in *model.Input) kept {
 			o.onDisk++
 		} else {
 			k.forgotten = true
-			o.forgotten[k.Epoch] += packs.Term(&k.Input)
+			o.forgotten.add(k.Epoch, packs.Term(&k.Input))
 			return k
 		}
 	}
@@ -93,6 +100,7 @@ func (o *outbox) add(in *model.Input) kept {
 }
 
 func (o *outbox) advance(marker model.Seal) {
+	o.stall.Note(marker)
 	if o.latest = marker; marker.Checkpoint {
 		o.cuts = append(o.cuts, marker)
 	}
@@ -109,7 +117,7 @@ func (o *outbox) oldest() model.Seal {
 func (o *outbox) trim() {
 	floor := o.oldest().Settled
 	o.drop(func(k *kept) bool { return k.Epoch <= floor })
-	maps.DeleteFunc(o.forgotten, func(epoch model.Epoch, _ uint64) bool { return epoch <= floor })
+	o.forgotten.trim(floor, o.governor.shelve)
 }
 
 func (o *outbox) drop(goes func(*kept) bool) {
@@ -132,22 +140,31 @@ func (o *outbox) drop(goes func(*kept) bool) {
 	o.purse.Keep(-freed)
 }
 
-// forget lets go of the crossings that are settled by now, if they are many. A copy that catches up after an outage would
-// otherwise keep all that it sends, for a checkpoint that may lie among the markers ahead. It can then compare that one, but not keep it.
+// noteStamps makes those crossings spare that only a stall keeps from settling.
+func (o *outbox) noteStamps(book *vouch.Book) {
+	for i := 0; o.stall.Lasts() && i < len(o.sent); i++ {
+		k := &o.sent[i]
+		k.stamped = k.stamped || book.Stamped(&k.Input)
+	}
+}
+
+// forget lets go of the spare crossings, if they are many. A copy in a stall, or one that catches up after an outage, would otherwise
+// keep all that it sends, for a checkpoint that may lie among the markers ahead. It can then compare that one, but not keep it.
 func (o *outbox) forget(settled model.Epoch) {
 	var size int64
 	for i := range o.sent {
-		if k := &o.sent[i]; k.Epoch <= settled {
+		if k := &o.sent[i]; k.spare(settled) {
 			size += vouch.CrossingWeight + k.bodyBytes()
 		}
 	}
 	overdrawn := size > o.governor.pool.Allowance() && o.purse.Overdrawn()
-	if overdrawn || size > maxUnsettled {
+	// Once some are gone, no checkpoint of this stall can be kept anyway.
+	if overdrawn || size > maxUnsettled || o.stall.Lasts() && (size > stalledBytes || o.forgotten.last > settled) {
 		o.drop(func(k *kept) bool {
-			if k.Epoch <= settled {
-				o.forgotten[k.Epoch] += packs.Term(&k.Input)
+			if k.spare(settled) {
+				o.forgotten.add(k.Epoch, packs.Term(&k.Input))
 			}
-			return k.Epoch <= settled
+			return k.spare(settled)
 		})
 	}
 }
@@ -155,7 +172,7 @@ func (o *outbox) forget(settled model.Epoch) {
 // hoarders returns the cells that should send no more until later epochs than this one have settled.
 func (o *outbox) hoarders(settled model.Epoch) (cells []model.CellID) {
 	size := func(k *kept) int64 {
-		if k.Epoch <= settled {
+		if k.spare(settled) {
 			return 0
 		}
 		return vouch.CrossingWeight + k.bodyBytes()
@@ -170,7 +187,7 @@ func (o *outbox) hoarders(settled model.Epoch) (cells []model.CellID) {
 	}
 	sizes := map[model.CellID]int64{}
 	for i := range o.sent {
-		if k := &o.sent[i]; k.Epoch > settled {
+		if k := &o.sent[i]; !k.spare(settled) {
 			sizes[model.CellID(k.Source)] += size(k)
 		}
 	}
@@ -193,18 +210,15 @@ func (o *outbox) Save(wanted bool) (sum uint64, packed stored.Bytes) {
 			due, size, sum = append(due, k), size+k.bodyBytes(), sum+packs.Term(&k.Input)
 		}
 	}
-	whole := true
-	for epoch, terms := range o.forgotten {
-		if epoch <= cut.Epoch {
-			sum, whole = sum+terms, false
-		}
+	terms, lacking, err := o.forgotten.between(cut.Settled, cut.Epoch)
+	if err != nil {
+		o.governor.lost = err
 	}
-	slices.SortFunc(due, func(a, b *kept) int { return compareCrossings(&a.Input, &b.Input) })
-	if !wanted || !whole {
+	if sum += terms; !wanted || lacking {
 		return sum, nil
 	}
+	slices.SortFunc(due, func(a, b *kept) int { return compareCrossings(&a.Input, &b.Input) })
 	var file stored.File = new(stored.Buffer)
-	var err error
 	if size > o.governor.pool.Allowance() {
 		file, err = o.governor.files.CreateBrief(size)
 	}

@@ -262,6 +262,96 @@ func (x *Passed) GetShard() uint32 {
 	return 0
 }
 
+// From a lane's leader to a replica of any lane, while no epoch settles: how far has it saved the crossings of these cells? Since semantics 7.
+type GetStamps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []uint64               `protobuf:"fixed64,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStamps) Reset() {
+	*x = GetStamps{}
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStamps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStamps) ProtoMessage() {}
+
+func (x *GetStamps) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStamps.ProtoReflect.Descriptor instead.
+func (*GetStamps) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetStamps) GetCells() []uint64 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// The answer. It leaves out the cells of which the lane remembers none.
+type Stamps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Streams       []*Stamps_Stream       `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamps) Reset() {
+	*x = Stamps{}
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamps) ProtoMessage() {}
+
+func (x *Stamps) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
+func (*Stamps) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Stamps) GetStreams() []*Stamps_Stream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
 // Between the leaders of two lanes that do not reach each other, by way of a replica of the receiving lane.
 type Bypass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +370,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +382,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[3]
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +395,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{3}
+	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Bypass) GetSender() uint32 {
@@ -370,6 +460,58 @@ func (*Bypass_Offer) isBypass_Kind() {}
 
 func (*Bypass_Reply) isBypass_Kind() {}
 
+type Stamps_Stream struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint64                 `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamps_Stream) Reset() {
+	*x = Stamps_Stream{}
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamps_Stream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamps_Stream) ProtoMessage() {}
+
+func (x *Stamps_Stream) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_mesh_v1_gate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamps_Stream.ProtoReflect.Descriptor instead.
+func (*Stamps_Stream) Descriptor() ([]byte, []int) {
+	return file_reprise_mesh_v1_gate_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Stamps_Stream) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Stamps_Stream) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 var File_reprise_mesh_v1_gate_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
@@ -394,7 +536,14 @@ const file_reprise_mesh_v1_gate_proto_rawDesc = "" +
 	"\astreams\x18\x02 \x01(\fR\astreams\x12\x18\n" +
 	"\acovered\x18\x03 \x01(\x04R\acovered\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x14\n" +
-	"\x05shard\x18\x06 \x01(\rR\x05shardJ\x04\b\x04\x10\x05\"\xbd\x01\n" +
+	"\x05shard\x18\x06 \x01(\rR\x05shardJ\x04\b\x04\x10\x05\"!\n" +
+	"\tGetStamps\x12\x14\n" +
+	"\x05cells\x18\x01 \x03(\x06R\x05cells\"x\n" +
+	"\x06Stamps\x128\n" +
+	"\astreams\x18\x01 \x03(\v2\x1e.reprise.mesh.v1.Stamps.StreamR\astreams\x1a4\n" +
+	"\x06Stream\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xbd\x01\n" +
 	"\x06Bypass\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x1a\n" +
@@ -415,24 +564,28 @@ func file_reprise_mesh_v1_gate_proto_rawDescGZIP() []byte {
 	return file_reprise_mesh_v1_gate_proto_rawDescData
 }
 
-var file_reprise_mesh_v1_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_reprise_mesh_v1_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_mesh_v1_gate_proto_goTypes = []any{
-	(*Vouch)(nil),      // 0: reprise.mesh.v1.Vouch
-	(*Coverage)(nil),   // 1: reprise.mesh.v1.Coverage
-	(*Passed)(nil),     // 2: reprise.mesh.v1.Passed
-	(*Bypass)(nil),     // 3: reprise.mesh.v1.Bypass
-	(*Offer)(nil),      // 4: reprise.mesh.v1.Offer
-	(*OfferReply)(nil), // 5: reprise.mesh.v1.OfferReply
+	(*Vouch)(nil),         // 0: reprise.mesh.v1.Vouch
+	(*Coverage)(nil),      // 1: reprise.mesh.v1.Coverage
+	(*Passed)(nil),        // 2: reprise.mesh.v1.Passed
+	(*GetStamps)(nil),     // 3: reprise.mesh.v1.GetStamps
+	(*Stamps)(nil),        // 4: reprise.mesh.v1.Stamps
+	(*Bypass)(nil),        // 5: reprise.mesh.v1.Bypass
+	(*Stamps_Stream)(nil), // 6: reprise.mesh.v1.Stamps.Stream
+	(*Offer)(nil),         // 7: reprise.mesh.v1.Offer
+	(*OfferReply)(nil),    // 8: reprise.mesh.v1.OfferReply
 }
 var file_reprise_mesh_v1_gate_proto_depIdxs = []int32{
 	1, // 0: reprise.mesh.v1.Vouch.coverage:type_name -> reprise.mesh.v1.Coverage
-	4, // 1: reprise.mesh.v1.Bypass.offer:type_name -> reprise.mesh.v1.Offer
-	5, // 2: reprise.mesh.v1.Bypass.reply:type_name -> reprise.mesh.v1.OfferReply
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: reprise.mesh.v1.Stamps.streams:type_name -> reprise.mesh.v1.Stamps.Stream
+	7, // 2: reprise.mesh.v1.Bypass.offer:type_name -> reprise.mesh.v1.Offer
+	8, // 3: reprise.mesh.v1.Bypass.reply:type_name -> reprise.mesh.v1.OfferReply
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_reprise_mesh_v1_gate_proto_init() }
@@ -441,7 +594,7 @@ func file_reprise_mesh_v1_gate_proto_init() {
 		return
 	}
 	file_reprise_mesh_v1_edge_proto_init()
-	file_reprise_mesh_v1_gate_proto_msgTypes[3].OneofWrappers = []any{
+	file_reprise_mesh_v1_gate_proto_msgTypes[5].OneofWrappers = []any{
 		(*Bypass_Offer)(nil),
 		(*Bypass_Reply)(nil),
 	}
@@ -451,7 +604,7 @@ func file_reprise_mesh_v1_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_mesh_v1_gate_proto_rawDesc), len(file_reprise_mesh_v1_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1762,7 +1762,9 @@ type LaneReport struct {
 	// How long new work waits for its workers, in nanoseconds.
 	WorkersLag int64 `protobuf:"varint,174,opt,name=workers_lag,json=workersLag,proto3" json:"workers_lag,omitempty"`
 	// How many workers run its copies.
-	Workers       uint32 `protobuf:"varint,340,opt,name=workers,proto3" json:"workers,omitempty"`
+	Workers uint32 `protobuf:"varint,340,opt,name=workers,proto3" json:"workers,omitempty"`
+	// The epoch through which its own digests are saved.
+	Verified      uint64 `protobuf:"varint,410,opt,name=verified,proto3" json:"verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1912,6 +1914,13 @@ func (x *LaneReport) GetWorkersLag() int64 {
 func (x *LaneReport) GetWorkers() uint32 {
 	if x != nil {
 		return x.Workers
+	}
+	return 0
+}
+
+func (x *LaneReport) GetVerified() uint64 {
+	if x != nil {
+		return x.Verified
 	}
 	return 0
 }
@@ -2167,7 +2176,7 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\aMarkers\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\x1b\n" +
-	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xb4\x04\n" +
+	"\tfrom_cell\x18\x03 \x01(\x04R\bfromCell\"\xd1\x04\n" +
 	"\n" +
 	"LaneReport\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
@@ -2190,7 +2199,8 @@ const file_reprise_mesh_v1_lane_proto_rawDesc = "" +
 	"\x05epoch\x182 \x01(\x04R\x05epoch\x12 \n" +
 	"\vworkers_lag\x18\xae\x01 \x01(\x03R\n" +
 	"workersLag\x12\x19\n" +
-	"\aworkers\x18\xd4\x02 \x01(\rR\aworkers\"\xbd\x01\n" +
+	"\aworkers\x18\xd4\x02 \x01(\rR\aworkers\x12\x1b\n" +
+	"\bverified\x18\x9a\x03 \x01(\x04R\bverified\"\xbd\x01\n" +
 	"\vClockSample\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\x12\x18\n" +

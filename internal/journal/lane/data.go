@@ -166,7 +166,7 @@ func (d *dataDuties) Tick() {
 		d.outlet.crossings.Send(model.ControlLane, causes)
 	}
 	d.outlet.tick(&d.crew.Placement.Workers, d.log.Ledger)
-	d.entrance.Tick(d.env.Uptime(), d.log.Ledger.Seal.Settled)
+	d.entrance.Tick(d.env.Uptime(), d.outlet.forgettable())
 	d.planShortcuts()
 	if news || d.ticks%reportTicks == 0 || d.progress() != d.toldAll {
 		d.report(0)
@@ -241,7 +241,7 @@ func (d *dataDuties) report(only model.NodeID) {
 		CellBytes: uint64(d.crew.Placement.Bytes()), InputsSinceCheckpoint: d.work.since(d.log.Ledger.CheckpointTime, d.log.Ledger.Inputs+d.log.Ledger.Crossings),
 		Epoch: uint64(d.log.Ledger.Seal.Epoch), ShorthandedMillicores: uint32(d.crew.ShorthandedMillicores),
 		Bytes: d.log.Ledger.Bytes, Millicores: uint32(d.crew.Millicores), Cells: uint32(d.crew.Placement.Cells()), Crew: d.crew.Roll(),
-		WorkersLag: int64(d.desk.WorkersLag()), Workers: uint32(d.crew.Placement.Seated()),
+		WorkersLag: int64(d.desk.WorkersLag()), Workers: uint32(d.crew.Placement.Seated()), Verified: uint64(d.log.Ledger.Verified),
 	}
 	for epoch := first; epoch <= d.reported.final && epoch < first+maxReportDigests; epoch++ {
 		report.Balances = append(report.Balances, d.log.Ledger.Balance(epoch))

@@ -22,7 +22,7 @@
 //   - An offer is confirmed only once it is committed. Copies run entries sooner, but an output takes effect only once its causes are committed.
 //   - A leader acts only after it has applied every entry of earlier terms, so what it drops as a duplicate is in the log.
 //   - An epoch is called settled only once two workers have heard that all its crossings are committed in their lanes.
-//   - A copy forgets an output only once the log calls its epoch settled, or for a reply, delivered.
+//   - A copy forgets an output only once the log calls its epoch settled, or for a reply, delivered. In a gate.Stall, a crossing's stamp is enough.
 //
 // All else that a leader knows is rebuilt from the workers' reports after an election.
 package lane

@@ -283,6 +283,8 @@ func (l *Lane) receiveFromNode(from actor.Addr, msg any) bool {
 		if from.Node.Role() == model.Journal {
 			l.ways.Set(l.env, m)
 		}
+	case *meshpb.GetStamps:
+		l.tellStamps(from, m)
 	case *meshpb.FindCheckpoint:
 		l.findCheckpoint(from, m)
 	case *journalpb.Topology:

@@ -41,6 +41,7 @@ type outlet struct {
 	founded model.Epoch
 	// Replies through the epoch lacks may not pass in this term. The relay has said that the copies need keep none through delivered.
 	lacks, delivered model.Epoch
+	stall            gate.Stall
 
 	ticks int
 }
@@ -81,6 +82,8 @@ func (o *outlet) receive(from actor.Addr, msg any) {
 			saved, _ := o.crossings.Saved(lane)
 			o.gate.Stamped(lane, saved)
 		}
+	case *meshpb.Stamps:
+		o.hearStamps(from, m)
 	default:
 		o.crossings.Receive(from, msg)
 	}
@@ -134,10 +137,21 @@ func (o *outlet) relay(m replies.Passed) {
 	o.env.Send(actor.Addr{Node: o.env.Self().Node, Port: actor.PortMain}, m)
 }
 
+// forgettable returns the epoch through which a gate need not remember crossings of which no copy speaks any more.
+func (o *outlet) forgettable() model.Epoch {
+	if o.stall.Lasts() {
+		return o.books.Seal.Epoch
+	}
+	return o.books.Seal.Settled
+}
+
 func (o *outlet) tick(workers *placed, books *ledger.Ledger) {
 	o.bypasses.retry()
 	if o.ticks++; o.ticks%sweepTicks == 0 {
-		o.gate.Sweep(books.Seal.Settled, books.Delivered)
+		o.gate.Sweep(o.forgettable(), books.Delivered)
+	}
+	if o.stall.Note(books.Seal); o.stall.Lasts() {
+		o.askStamps()
 	}
 	for shard := 0; o.ticks > crew.AdoptTicks && shard < len(workers); shard++ {
 		o.lacks = max(o.lacks, o.gate.Abandon(shard, len(workers[shard]), books.Verified))

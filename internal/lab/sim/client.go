@@ -57,6 +57,8 @@ type client struct {
 
 	acts      int
 	finishing bool
+	// patient has it repeat no submission, in a run that is longer than the grid remembers them.
+	patient bool
 	// membersRun says that the latest answer had a job of the study or the flood that had yet to end.
 	membersRun bool
 	// jobs are in the order submitted; the first is the service.

@@ -12,20 +12,26 @@ import (
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 )
 
-// runWithDeadLane has the first seed with three data lanes lose one. Random rations would undo what is arranged meanwhile.
-func runWithDeadLane(set rules.Set, meanwhile ...func(*world)) []Violation {
+// threeLanes returns a calm world, of the first seed with three data lanes. Random rations would undo what a test arranges.
+func threeLanes(unrationed bool) *world {
 	for seed := uint64(0); ; seed++ {
 		w := newWorld(seed, nil)
-		if w.start(); len(w.topology.Lanes) == 4 && !w.reshapes() && !w.grows() && w.workerMemory() == 0 && (meanwhile == nil || !w.overloads()) {
+		if w.start(); len(w.topology.Lanes) == 4 && !w.reshapes() && !w.grows() && w.workerMemory() == 0 && (!unrationed || !w.overloads()) {
 			w = newWorld(seed, nil)
-			w.calm, w.rules = true, set
-			w.net.After(0, w.loseALane)
-			for _, arrange := range meanwhile {
-				arrange(w)
-			}
-			return w.run().Violations
+			w.calm, w.rules = true, rules.Latest()
+			return w
 		}
 	}
+}
+
+func runWithDeadLane(set rules.Set, meanwhile ...func(*world)) []Violation {
+	w := threeLanes(meanwhile != nil)
+	w.rules = set
+	w.net.After(0, w.loseALane)
+	for _, arrange := range meanwhile {
+		arrange(w)
+	}
+	return w.run().Violations
 }
 
 func TestADeadLaneGetsNoPartOfANewJob(t *testing.T) {

@@ -17,6 +17,9 @@ func (c *client) now() model.Time { return c.world.clocks.last }
 
 // trySubmission takes a gateway's path, for a first try as for a retry.
 func (c *client) trySubmission(j *clientJob) {
+	if c.patient && len(j.submits) > 0 {
+		return
+	}
 	earlier, _ := gateway.EarlierRequest(j.submit, j.madeAt, c.now(), func() (*reprisev1.Job, model.Time, error) {
 		c.catalog.catchUp(c.world.journal.entries[model.ControlLane])
 		return c.catalog.jobs[j.id], cmp.Or(c.catalog.time, simnet.Origin), nil

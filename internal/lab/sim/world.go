@@ -80,6 +80,8 @@ type world struct {
 	tune func(*lane.Settings)
 	// crew, if set, is the number of workers.
 	crew int
+	// segmentBytes, if set, is for a long run. Each of a log's segments lists the others, so tiny ones fill the disk.
+	segmentBytes int
 	// spared begins the names of the faults that are not drawn.
 	spared string
 	// crampedUntil is when the disks of workers that have more than they can hold have room again.
@@ -186,6 +188,7 @@ func (w *world) start() {
 		w.tune(&settings)
 	}
 	log := wal.Options{SegmentBytes: pick(w.rand, 16<<10, 128<<10), CacheBytes: pick(w.rand, 16<<10, 4<<20), ReserveBytes: reserveBytes}
+	log.SegmentBytes = cmp.Or(w.segmentBytes, log.SegmentBytes)
 	for _, node := range nodes {
 		w.addJournal(server.Config{ID: model.NodeID(node.Id), Topology: w.topology, Lanes: settings, Log: log})
 	}

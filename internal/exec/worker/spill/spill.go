@@ -31,6 +31,9 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// naming keeps two Stores in one folder from opening the same file.
+var naming sync.Mutex
+
 // Store makes files. It is safe for concurrent use.
 type Store struct {
 	mu      sync.Mutex
@@ -90,6 +93,8 @@ func (s *Store) open(bytes int64) (*file, error) {
 	if free < s.reserve+bytes {
 		return nil, fmt.Errorf("the disk has %d MiB free, and %d are kept for other uses", free>>20, s.reserve>>20)
 	}
+	naming.Lock()
+	defer naming.Unlock()
 	f, err := s.fs.Create(Name)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@
 //
 // A reply is kept until the journal calls its epoch delivered. A crossing keeps its body until it is stamped, and its mark until the journal
 // says so of its whole epoch, since another copy may have missed that news, and then needs a second voice before the next leader.
+// In a gate.Stall its stamp is enough.
 package vouch
 
 import (
@@ -39,6 +40,9 @@ var repeatWaits = backoff.Waits[time.Duration]{First: firstWait, Most: longestWa
 type Book struct {
 	// Shelve, if set, puts a reply on the disk. It returns nil if that has no room.
 	Shelve func(packed []byte) stored.Bytes
+
+	// Stalled says that a gate.Stall lasts.
+	Stalled bool
 
 	purse *budget.Purse
 	term  uint64
@@ -279,10 +283,14 @@ func (b *Book) Forget(settled, delivered model.Epoch) {
 		b.after = max(b.after, b.covered)
 	}
 	b.streams = slices.DeleteFunc(b.streams, func(s *stream) bool {
-		if s.oldest > b.settled && (s.Channel != gate.Replies || s.oldest > max(b.covered, b.after)) {
+		stamped := 0
+		if b.Stalled && s.Channel != gate.Replies {
+			stamped = s.done
+		}
+		if stamped == 0 && s.oldest > b.settled && (s.Channel != gate.Replies || s.oldest > max(b.covered, b.after)) {
 			return false
 		}
-		n := s.countThrough(b.settled)
+		n := max(stamped, s.countThrough(b.settled))
 		if s.Channel == gate.Replies {
 			b.pass(s, s.countThrough(b.covered))
 			n = s.countThrough(b.after)
@@ -333,6 +341,12 @@ func (b *Book) Progress(complete model.Epoch) (stamped model.Epoch, _ *meshpb.Co
 		}
 	}
 	return stamped, &meshpb.Coverage{Term: b.term, After: uint64(b.after), Through: uint64(replied)}
+}
+
+// Stamped reports whether a crossing that the book has been given is saved in its lane.
+func (b *Book) Stamped(in *model.Input) bool {
+	s := b.byID[gate.StreamID{Cell: model.CellID(in.Source), Channel: uint32(in.Cell.Lane())}]
+	return s == nil || in.Seq < s.first+uint64(s.done)
 }
 
 // OnDisk counts the replies that are there.

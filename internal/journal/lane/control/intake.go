@@ -10,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/journal/lane/admission"
+	"github.com/reprise-grid/reprise/internal/journal/lane/gate"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/lane/placement"
 	"github.com/reprise-grid/reprise/internal/platform/fair"
@@ -52,6 +53,9 @@ type intake struct {
 	room     int64
 	crowding []string
 	rushes   rushes
+	// ran stands in for the chain of hashes while a lane holds that back.
+	stall gate.Stall
+	ran   model.Epoch
 
 	// charges are in the order of their epochs. The starts of the first chained ones are in no node's memory any more.
 	charges []charge

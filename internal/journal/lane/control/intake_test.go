@@ -1,9 +1,11 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -99,5 +101,36 @@ func TestAJobThatTheGridWillRefuseForItsSizeHoldsUpNobody(t *testing.T) {
 	c, _ := smallLeader()
 	if !takes(c, withArguments("ada", model.MaxParts)) || !takes(c, withArguments("grace", 5)) {
 		t.Errorf("it is charged %d MiB", c.intake.cells.Total>>20)
+	}
+}
+
+func TestStartsThatSoundLanesHaveRunDoNotCountWhileAnotherIsDown(t *testing.T) {
+	control, env := smallLeader()
+	job := &journalpb.Submit{Owner: "ada", Program: &journalpb.Program{Bytecode: make([]byte, 2e6)}}
+	pass := func(verified model.Epoch) {
+		seal := &control.log.Ledger.Seal
+		*seal = model.Seal{Epoch: seal.Epoch + FarBehind, Time: seal.Time + model.Time(time.Minute), Semantics: model.Semantics}
+		env.Clock += time.Minute
+		control.standby.noteReport(&meshpb.LaneReport{Lane: 1, Verified: uint64(min(verified, seal.Epoch))})
+		control.intake.follow()
+		control.intake.noRoomToStart(job)
+	}
+	for takes(control, job) {
+	}
+	for range 3 {
+		pass(0)
+	}
+	if takes(control, job) {
+		t.Error("jobs start though no lane has run the earlier ones")
+	}
+	control.standby.congestion = OnDisk
+	if takes(control, &journalpb.Submit{Owner: "grace"}) {
+		t.Error("decisions pile up though no lane runs them")
+	}
+	for range 2 {
+		pass(math.MaxUint64)
+	}
+	if refused := refusal(control, job); refused != nil {
+		t.Errorf("a job waits for the lane that is down: %v", refused)
 	}
 }

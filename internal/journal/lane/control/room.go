@@ -38,11 +38,23 @@ func (in *intake) tick(drained []uint32) {
 	usable := in.roster.Usable(drained)
 	in.room, in.crowding = usable.Room(in.lanes), usable.Crowding(in.lanes)
 	in.rushes.tick(usable.Cores(in.lanes), in.log.Env.Uptime())
+	in.follow()
+}
+
+// follow keeps the starts that sound lanes have run from counting for as long as another is down.
+func (in *intake) follow() {
+	if in.stall.Note(in.log.Ledger.Seal); in.stall.Lasts() {
+		in.ran = max(in.ran, in.standby.ran())
+	}
+}
+
+func (in *intake) congested() bool {
+	return in.standby.congestion == InMemory || in.standby.congestion == OnDisk && in.ran+FarBehind < in.log.Ledger.Seal.Epoch
 }
 
 // Refusal implements admission.Room.
 func (in *intake) Refusal(s *journalpb.Submit) *meshpb.OfferReply {
-	if in.standby.congested {
+	if in.congested() {
 		return &meshpb.OfferReply{
 			Status: meshpb.OfferReply_STATUS_BUSY,
 			Detail: "no job can start until every lane has a majority and two workers again; `reprise cluster` names what is missing",
@@ -67,13 +79,13 @@ type Starters []string
 // full returns those whose submissions would have to wait. The grid is told, since its own starts pass no leader.
 func (in *intake) full(owners Starters) []string {
 	return slices.DeleteFunc(owners, func(owner string) bool {
-		return !in.standby.congested && in.noRoomToStart(&journalpb.Submit{Owner: owner}) == ""
+		return !in.congested() && in.noRoomToStart(&journalpb.Submit{Owner: owner}) == ""
 	})
 }
 
 func (in *intake) noRoomToStart(s *journalpb.Submit) string {
 	cost, owner := in.price(s), s.Owner
-	in.release(in.log.Ledger.Seal.Chained, in.log.Env.Uptime())
+	in.release(max(in.log.Ledger.Seal.Chained, in.ran), in.log.Env.Uptime())
 	if slices.Contains(in.crowding, owner) {
 		return fmt.Sprintf("the busy jobs of %s already get under a hundredth of a core each; more start when some of them end, or with more workers", owner)
 	}

@@ -17,9 +17,19 @@ import (
 // crewLife is how long a lane's word about its workers holds. It is renewed twice a second.
 const crewLife = 1500 * time.Millisecond
 
-// Congested tells the control lane whether its node's grid host holds so many decisions for
-// unsettled epochs that no more jobs should start. It comes several times a second.
-type Congested bool
+// FarBehind epochs are a minute, so neither a burst of starts nor a copy that catches up after a takeover counts.
+const FarBehind = 6000
+
+// Congestion tells the control lane whether its node's grid host holds very many decisions for unchained epochs. It comes several times a second.
+type Congestion uint8
+
+// The degrees of Congestion.
+const (
+	Uncongested Congestion = iota
+	// OnDisk is no reason to refuse jobs while some lane runs them.
+	OnDisk
+	InMemory
+)
 
 // GridAt tells the control lane which epoch its node's grid has executed. It comes after each
 // epoch that had inputs, and several times a second.
@@ -36,8 +46,8 @@ type Standby struct {
 	// chainNews says that a report has come since the leader last tried to extend the hash chain.
 	chainNews bool
 	// These are what the grid host last said.
-	congested bool
-	gridAt    model.Epoch
+	congestion Congestion
+	gridAt     model.Epoch
 }
 
 // NewStandby takes the id of the node's clock, as in its samples.
@@ -50,8 +60,8 @@ func (s *Standby) Receive(from actor.Addr, msg any) bool {
 	switch m := msg.(type) {
 	case *meshpb.ClockSample:
 		s.clocks.Note(from.Node, m)
-	case Congested:
-		s.congested = bool(m)
+	case Congestion:
+		s.congestion = m
 	case GridAt:
 		s.gridAt = model.Epoch(m)
 	case *meshpb.LaneReport:
@@ -126,6 +136,23 @@ func (s *Standby) standing(node model.NodeID, lane uint32) placement.Standing {
 	default:
 		return placement.Unheard
 	}
+}
+
+// ran returns the epoch through which the workers have run the lanes, but for those that are silent or far behind the others.
+func (s *Standby) ran() model.Epoch {
+	var verified []model.Epoch
+	for _, r := range s.reports {
+		if r != nil && s.env.Uptime()-r.at <= crewLife {
+			verified = append(verified, model.Epoch(r.Verified))
+		}
+	}
+	slices.Sort(verified)
+	for _, epoch := range verified {
+		if epoch+FarBehind >= verified[len(verified)-1] {
+			return epoch
+		}
+	}
+	return 0
 }
 
 // cellBytes returns the memory that one copy of every cell takes.

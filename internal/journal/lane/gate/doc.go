@@ -8,6 +8,8 @@
 //  3. Send the commands to their agents, and give the replies to its relay, with Covered and what Abandon has given up.
 //  4. Send each Answer to the shard's copies, and journal the epoch that the relay calls delivered.
 //
+// In a Stall, it must also ask the lanes about what is Unseconded.
+//
 // A Gate holds nothing that must last. Copies keep each output's mark until the journal says that its epoch is settled or
 // delivered, and vouch again to each new leader. So an output may pass once in each term, and receivers drop repeats by their numbers.
 package gate

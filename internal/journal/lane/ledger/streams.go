@@ -126,6 +126,11 @@ func (s *Streams) Judge(in *model.Input) Verdict {
 	return Gap
 }
 
+// Stamped returns the number of the last crossing from a cell, or 0 if its stream is not remembered.
+func (s *Streams) Stamped(from model.CellID) uint64 {
+	return s.last[streamKey{source: uint64(from), kind: uint64(model.KindCrossing)}].seq
+}
+
 // Note records that an input is in the lane.
 func (s *Streams) Note(in *model.Input) {
 	if in.Kind == model.KindDecision && s.rules.IgnoresStrangeAgents() {

@@ -118,7 +118,7 @@ func (e *Entrance) Flush(admit func(crossings [][]byte) int) {
 	}
 }
 
-// Tick takes the epoch through which all crossings are in their lanes.
+// Tick takes the epoch through which crossings may be forgotten.
 func (e *Entrance) Tick(now time.Duration, settled model.Epoch) {
 	if now < e.sweepAt {
 		return

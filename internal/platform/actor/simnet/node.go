@@ -2,7 +2,9 @@ package simnet
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -196,3 +198,6 @@ func (f Func) Receive(from actor.Addr, msg any) { f(from, msg) }
 
 // Flush does nothing.
 func (Func) Flush() {}
+
+// Ports lists those of the actors of a node that is up, in order.
+func (n *Node) Ports() []actor.Port { return slices.Sorted(maps.Keys(n.boot.actors)) }

@@ -152,7 +152,7 @@ func (a *Agent) addWindow(granted *journalpb.Window) {
 	d := a.byName[granted.GetDevice()]
 	// An earlier incarnation may have run commands in a window that has begun, and this one may have in a window so old that it
 	// is forgotten. With leases the grid rules out the first, and announces a window late if logical time has jumped into it.
-	if d == nil || !a.lease.inForce && start < a.startedAt() || end <= a.gridTime {
+	if d == nil || !spreadsSoundly(granted) || !a.lease.inForce && start < a.startedAt() || end <= a.gridTime {
 		return
 	}
 	w := &window{
@@ -172,6 +172,11 @@ func (a *Agent) addWindow(granted *journalpb.Window) {
 		return
 	}
 	d.upcoming.Set(w)
+}
+
+// spreadsSoundly is false only for the word of a faulty journal node.
+func spreadsSoundly(w *journalpb.Window) bool {
+	return w.GetParts() == 0 || w.GetParts() <= model.MaxParts && model.CellID(w.GetCell()).Part() < int(w.GetParts()) && w.GetLanes() > 0
 }
 
 func outletsOf(w *journalpb.Window) []outlet {

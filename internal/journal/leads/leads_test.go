@@ -1,6 +1,7 @@
 package leads
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -156,5 +157,17 @@ func TestAHarmThatPassesMovesNothing(t *testing.T) {
 	}
 	if at := reign(new(Memory), time.Minute, flickers); at >= 0 {
 		t.Errorf("it moved after %v", at)
+	}
+}
+
+func TestSomeReplicaIsChosenWhateverThePeersSay(t *testing.T) {
+	for _, held := range []float64{-1e9, math.NaN(), math.Inf(1), math.Inf(-1)} {
+		for _, delay := range []time.Duration{0, -time.Hour, math.MinInt64, math.MaxInt64} {
+			for _, leader := range []Replica{{}, {Sick: true}, {Held: held, Delay: delay}} {
+				if best := Rank(tableOf(1, leader, Replica{Held: held, Delay: delay})).Best; best.Node == 0 {
+					t.Errorf("none is, beside one that holds %v and takes %v", held, delay)
+				}
+			}
+		}
 	}
 }

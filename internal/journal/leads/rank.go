@@ -101,8 +101,9 @@ func Rank(t Table) (r Ranking) {
 		for _, other := range left {
 			best = min(best, measure(other))
 		}
-		left = slices.DeleteFunc(left, func(other Replica) bool { return worse(measure(other), best) })
-		if !worse(measure(leader), best) {
+		// The best stays even if its measure makes no sense, as a faulty peer's may not.
+		beaten := func(x Replica) bool { return measure(x) > best && worse(measure(x), best) }
+		if left = slices.DeleteFunc(left, beaten); !beaten(leader) {
 			return 0
 		}
 		return measure(leader) - best

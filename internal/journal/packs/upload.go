@@ -144,7 +144,7 @@ func (u *upload) Receive(from actor.Addr, msg any) {
 	case *meshpb.Base:
 		u.gotBase(m)
 	case *meshpb.GotPiece:
-		if u.base != nil && u.cutter == nil && m.Asked.GetTag() == u.id {
+		if u.base != nil && u.cutter == nil && m.Asked.GetTag() == u.id && m.Asked.GetPack() != nil {
 			u.gotHead(from.Node, m)
 		}
 	case *meshpb.GetPiece:

@@ -57,6 +57,8 @@ type Producer struct {
 	ticking  bool
 	// gapEndsAt is the earliest gapEnded that is set, or 0.
 	gapEndsAt time.Duration
+	// refusal is the last that was logged.
+	refusal string
 }
 
 type (
@@ -314,6 +316,12 @@ func (p *Producer) answered(lane model.LaneID, s *stream, reply *meshpb.OfferRep
 	case reply.Status == meshpb.OfferReply_STATUS_INVALID && reply.RefusedCell != 0:
 		p.env.Log().Warn("the journal refused one job's results, which are dropped", "reason", reply.Detail)
 		p.dropResults(s, model.CellID(reply.RefusedCell))
+	case reply.Status == meshpb.OfferReply_STATUS_INVALID && p.env.Self().Node.Role() == model.Journal:
+		// A lane's next leader would offer the same crossings, so to stop would take down each replica in turn.
+		if s.refused = true; reply.Detail != p.refusal {
+			p.env.Log().Error("another lane refuses this one's messages, which are offered again", "reason", reply.Detail)
+		}
+		p.refusal = reply.Detail
 	case reply.Status == meshpb.OfferReply_STATUS_INVALID:
 		p.env.Fail(fmt.Errorf("the journal refused this node's inputs: %s", reply.Detail))
 	}

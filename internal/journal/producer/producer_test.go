@@ -269,3 +269,26 @@ func TestALeaderThatRefusesIsNotSentEverythingAgain(t *testing.T) {
 	w.Filter = nil
 	w.drain(t, inputs)
 }
+
+func TestALeaderWhoseCrossingsAreRefusedGoesOn(t *testing.T) {
+	w := newWorld(1)
+	leader := w.Node(journal(4))
+	leader.Spawn(actor.LanePort(1), func(env actor.Env) actor.Actor {
+		w.producer = New(env, w.topology)
+		return sender{w}
+	})
+	w.Filter = func(_, _ actor.Addr, msg any) bool {
+		if m, ok := msg.(*meshpb.OfferReply); ok {
+			m.Status = meshpb.OfferReply_STATUS_INVALID
+		}
+		return true
+	}
+	leader.Post(actor.Addr{Node: leader.ID(), Port: actor.LanePort(1)}, 3)
+	if w.Run(time.Second); leader.Err() != nil {
+		t.Fatal(leader.Err())
+	}
+	w.Filter = nil
+	if w.Run(time.Second); w.logged != 3 || w.producer.Buffered() > 0 {
+		t.Errorf("%d are saved, and %d bytes wait", w.logged, w.producer.Buffered())
+	}
+}

@@ -61,7 +61,7 @@ Of 18 workloads with their node faults, on 8 to 24 cores, 15 were refused nothin
 
 ## Limits
 
-- A flood is taken whole for about 1.5 s, up to the API's rates. Nothing knows what a message costs before some have run.
+- A flood is taken whole for about 1.5 s, up to the API's rates, or for 0.8 s [if it is steep](bugs/a-steep-flood-was-taken-for-too-long.md). Nothing knows what a message costs before some have run.
 - Windows that are booked, and requests that are in the queue, stay. `corvane` books about 30 s ahead, so overload by its devices is shed only after that.
 - Calls are not rationed. A flooded service refuses them once [its memory is full](pricing-messages.md), and neither owner waits for windows.
 - All who write to one part share its ration.

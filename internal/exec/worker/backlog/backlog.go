@@ -23,6 +23,8 @@ const (
 	tolerated, hopeless = time.Second, 10 * time.Second
 	// With manyInputs waiting, a cell's pace says well enough how long they will.
 	manyInputs = 64
+	// With floodInputs, a hopeless backlog that grows is rationed at once, since a second of that brings a minute of work.
+	floodInputs = 1024
 	// The ration aims to leave a backlog of aim within steer. That keeps the cores busy while clients wait to try again.
 	aim, steer = 300 * time.Millisecond, 600 * time.Millisecond
 	// It ends once the cell has had next to no backlog for calmFor.
@@ -53,6 +55,8 @@ type watched struct {
 	perS, fuelPerS  float64
 	calls, arrivals float64
 	rationed        bool
+	// steep is such a flood, which has yet to last. It may be a poor estimate, so it ends with its cause, and blames nobody.
+	steep bool
 	// peak is the most that has waited since the cell last had next to no backlog.
 	peak int
 	// unfed is how far the cell's shard has fallen behind while it had no room for its feed.
@@ -100,7 +104,7 @@ func (w *watched) note(now time.Duration, b shard.Backlog, full bool) {
 		w.unfed = 0
 	}
 	if w.Backlog, w.notedAt = b, now; b.Waiting == 0 || w.wait() < aim/4 && !full {
-		w.since, w.peak = now, b.Waiting
+		w.since, w.peak, w.steep = now, b.Waiting, false
 		return
 	}
 	if w.pressedAt = now; b.Lag > 0 || b.Hindered {
@@ -109,6 +113,7 @@ func (w *watched) note(now time.Duration, b shard.Backlog, full bool) {
 	// A few dear inputs give a poor estimate, so those that wait for a core must really have waited.
 	waited := b.Lag == 0 || b.Clients > 0 || b.Lag+w.unfed >= tolerated || b.Waiting >= manyInputs && b.Lag >= tolerated/2
 	w.rationed = w.rationed || waited && now-w.since >= tolerated && (grew && w.wait() > tolerated || w.perS > 0 && w.wait() > hopeless)
+	w.steep = (w.steep || grew) && b.Waiting >= floodInputs && w.perS > 0 && w.wait() > hopeless
 }
 
 // wait is how long the cell needs for its backlog.
@@ -132,7 +137,7 @@ func (p *Planner) Own(owners map[model.JobID]string) {
 
 func (p *Planner) anyRationed() bool {
 	for _, w := range p.cells {
-		if w.rationed {
+		if w.rationed || w.steep {
 			return true
 		}
 	}
@@ -159,12 +164,14 @@ func (p *Planner) Plan(now time.Duration) (rations []*meshpb.Backlogs_Cell, unow
 	crowded := false
 	for _, w := range p.cells {
 		if light(w) && w.short(now) && w.fuelPerS < ownCore && now-w.since < sparedFor {
-			w.rationed, crowded = false, crowded || w.Lag > 0 && w.notedAt-w.since > aim
+			w.rationed, w.steep, crowded = false, false, crowded || w.Lag > 0 && w.notedAt-w.since > aim
 		}
 	}
 	for _, id := range ids {
 		if w := p.cells[id]; w.rationed && (w.owner != "" || now-w.since >= 2*tolerated) { // It may turn out to be crowded out.
 			rations = append(rations, w.ration(now, !light(w), crowded))
+		} else if w.steep && w.owner != "" {
+			rations = append(rations, &meshpb.Backlogs_Cell{Cell: uint64(id), TakesPerS: w.perS})
 		}
 	}
 	return rations, slices.Compact(unowned)

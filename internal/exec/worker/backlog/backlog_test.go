@@ -99,6 +99,21 @@ func TestASteepFloodIsNotTakenWhole(t *testing.T) {
 	}
 }
 
+func TestASteepFloodIsRationedOnceItsPaceIsKnown(t *testing.T) {
+	for perTick, rationed := range map[int]bool{5000: true, 500: false} {
+		var p Planner
+		b := shard.Backlog{Cell: model.CellOf(1, 0, 1)}
+		for now := tick; now <= 2*tick; now += tick {
+			b.Arrived, b.Waiting, b.Lag, b.Fed = b.Arrived+perTick, b.Waiting+perTick-100, now*4/5, model.Time(now)
+			p.Note(now, []shard.Backlog{b}, false)
+			p.Own(map[model.JobID]string{1: "hog"})
+		}
+		if rations, _ := p.Plan(2 * tick); (len(rations) > 0) != rationed || rationed && rations[0].Owner != "" {
+			t.Errorf("at %d times its pace, the rations are %v", perTick/100, rations)
+		}
+	}
+}
+
 func TestWhatAFailoverLeavesIsNoOverload(t *testing.T) {
 	var w worker
 	q := w.add(1, "steady", 0.7*capacity)

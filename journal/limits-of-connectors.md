@@ -32,3 +32,7 @@ It was one beside a replica of 794c98bf, which passed nothing on. [Those no long
 A caller that posts faster than a job takes must be held back, be refused, or use unbounded memory. `Post` holds it back, after 64 MiB. Another goroutine can still post to other jobs.
 
 **This proves only that one of the three must happen.** A refusal would leave the same goroutine free to post to healthy jobs. `Post` cannot refuse, since programs rely on its waiting, so `TryPost` does.
+
+**A `Post` that refuses only when it must was tried.** [With this patch](experiments/post-refuses-beside-others.patch), it refuses a rationed part's message only if the session has lately written to a part that keeps up. An independent tester's case is then clear.
+But a program that writes to two jobs as fast as it can then stops with an error as soon as one is slow, where the last release holds it back. Both programs make the same calls, and differ only in what they want.
+The case is also clear [if it calls `TryPost`](experiments/ported-posting-case.patch): the idle job got 190 of its 200 messages, where it got 7 to 10.

@@ -19,6 +19,7 @@ check out the commit beside one, and then `git apply` it.
 | [knobs-by-phase.patch](knobs-by-phase.patch) | Draws a dozen settings anew each half second, and matches slow routes with collections. `x/drive.py` runs it. | `14623fcc` | [room-for-garbage](../room-for-garbage.md) |
 | [decisions-last.patch](decisions-last.patch) | Routes pass the cells that have only decisions to take | `17b0f74a` | [where-routes-wait](../where-routes-wait.md#what-lost) |
 | [whole-heap-in-huge-pages.patch](whole-heap-in-huge-pages.patch) | Huge pages for the whole heap of a worker or a replay | The commit that added it | [prefetching](../prefetching.md) |
+| [post-refuses-beside-others.patch](post-refuses-beside-others.patch) | Go's `Post` refuses a rationed part's messages while the session writes to others. It stopped a sound bulk writer. [The ported case](ported-posting-case.patch) calls `TryPost`. | The commit that added it | [limits-of-connectors](../limits-of-connectors.md#posting-to-a-rationed-job) |
 | [lockstep/](lockstep) | Calvin's lockstep against arrival stamps, in virtual time. Run it with `go run ./journal/experiments/lockstep shared`. | The present code | [stamps-or-lockstep](../stamps-or-lockstep.md) |
 | [steps-outer-files.patch](steps-outer-files.patch) | Skips a step only while its files in other folders are as it left them | The commit that added it | [calls-with-other-effects](../calls-with-other-effects.md) |
 | [lines-once.patch](lines-once.patch) | A resume leaves out the lines that a file in another folder already has. It lost rows. | The commit that added it | [lines-in-other-folders](../lines-in-other-folders.md) |

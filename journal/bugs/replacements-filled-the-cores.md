@@ -23,6 +23,8 @@ Each move ran a fourth copy from the last checkpoint, which starved more.
 | Most copies, of the 96 that are wanted, while the zone was out | 122 | 80; 85 |
 | Epochs that the hashes were behind, 30 s after its return | 1,173 | 17; 18 |
 
+**On separate machines.** Pinned cores share one kernel and one network. So the question for borrowed machines is whether a zone's loss leaves routes behind when workers share real ones.
+
 **Tests.** `machines_test.go` in `internal/journal/lane/placement`.
 
 **Cost.** Some shards have only two copies while a zone is out and the others are busy. A worker that shares its machine enlists twice a second.

@@ -57,7 +57,8 @@ func (l laneLog) examine(ctx context.Context, files disk.FS, request *historypb.
 		}
 	}
 	for in := range model.Inputs(request.Stamps) {
-		if !sent[in.Mark()] {
+		// Without a lost input, a cell may send the same at another time.
+		if epoch, isSent := sent[in.Mark()]; !isSent || epoch != in.Epoch {
 			answer.Orphans = append(answer.Orphans, in.Mark())
 		}
 	}
@@ -108,10 +109,10 @@ func (l laneLog) startsFrom(files disk.FS, lasting []*journalpb.CheckpointRef) b
 	return len(starts) == l.lane.Shards()
 }
 
-// sentMarks is a sink that keeps the marks of crossings.
-type sentMarks map[uint64]bool
+// sentMarks is a sink that keeps the marks of crossings, with their epochs.
+type sentMarks map[uint64]model.Epoch
 
-func (s sentMarks) Crossing(in *model.Input, _ bool) { s[in.Mark()] = true }
+func (s sentMarks) Crossing(in *model.Input, _ bool) { s[in.Mark()] = in.Epoch }
 
 func (sentMarks) Output(*meshpb.Output)               {}
 func (sentMarks) Block(model.CellDigest, []byte)      {}

@@ -82,6 +82,13 @@ func examineRally(t *testing.T, ballast, exchanges int) {
 	if got, err := restore.Examine(t.Context(), log, files, both); err != nil || got.Trouble != "" || len(got.Orphans) > 0 {
 		t.Errorf("with the first stamp too: %v, %v", got, err)
 	}
+	// A lane that is remade without an input may send the same crossing in another epoch than its stamp names.
+	early := answer
+	early.Epoch--
+	both.Stamps = early.Append(first.Append(nil))
+	if got, err := restore.Examine(t.Context(), log, files, both); err != nil || len(got.Orphans) != 1 {
+		t.Errorf("with a stamp of another epoch: %v, %v", got, err)
+	}
 	for last, orphans := range map[uint64]int{cause - 1: 1, endOf(t, log, sender.Lane(), answer.Epoch): 0} {
 		request := &historypb.ExamineRequest{Lane: uint32(sender.Lane()), Last: last, Stamps: answer.Append(nil)}
 		if got, err := restore.Examine(t.Context(), log, files, request); err != nil || got.Trouble != "" || len(got.Orphans) != orphans {

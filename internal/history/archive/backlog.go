@@ -13,8 +13,8 @@ const (
 	// A backlog has at least leastBacklog segments. If it has more bytes than these, the store's bandwidth holds it up, and a tail would add to that.
 	leastBacklog                       = 3
 	mostBacklogBytes, mostBytesForEach = 32 << 20, 1 << 20
-	// The next tail waits for so many times as long as the last took.
-	backlogRestTimes = 2
+	// After a tail that took over slowTail, the next waits for twice as long, so that the segments have the store.
+	backlogRest, slowTail = time.Second, 5 * time.Second
 )
 
 // coverBacklog is for a lane that goes on. A tail that fails is not reported, since the segments are on their way.
@@ -24,7 +24,12 @@ func (s *standstill) coverBacklog(ctx context.Context, committed uint64) {
 	if uploaded == 0 || uploaded < archived || waiting < leastBacklog || began.Before(s.backlogDue) {
 		return
 	}
-	defer func() { s.backlogDue = time.Now().Add(max(stalledAfter, backlogRestTimes*time.Since(began))) }()
+	defer func() {
+		s.backlogDue = time.Now().Add(backlogRest)
+		if took := time.Since(began); took > slowTail {
+			s.backlogDue = time.Now().Add(2 * took)
+		}
+	}()
 	segment, err := s.Index.Summary(archived - 1)
 	if err != nil || s.failing() {
 		return

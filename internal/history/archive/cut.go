@@ -12,6 +12,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/index"
 )
 
 // ErrEmpty marks an archive that holds no epoch whole.
@@ -84,8 +85,15 @@ func (a *Archive) CutAt(ctx context.Context, extent []uint64) (Cut, error) {
 		return Cut{}, err
 	}
 	last, _ := rules.For(topology.GetSemantics()) // Unknown rules are refused when they are run.
-	cut.Overhangs = err == nil && needsNoHashes(rules.Of(next), last) && time.Duration(ends[model.ControlLane].GetTime()-int64(next.Time)) > leastOverhang
+	control := ends[model.ControlLane]
+	overhang := time.Duration(control.GetTime() - int64(next.Time))
+	cut.Overhangs = err == nil && needsNoHashes(rules.Of(next), last) && (overhang > leastOverhang || overhang > leastStall && a.hasStalled(ctx, extent, control, leastStall))
 	return cut, nil
+}
+
+// hasStalled reports whether the control lane's hashes have stopped for some time. Time alone also leaps at a restart.
+func (a *Archive) hasStalled(ctx context.Context, extent []uint64, control *historypb.Position, least time.Duration) bool {
+	return control.GetEpoch() > control.GetChainedEpoch()+index.StalledEpochs && time.Duration(control.Time-a.hashedEnd(ctx, extent, control).Time) > least
 }
 
 // hasAgain reports whether a lineage has archived all that it began with. After a recovery or a restore each lane inherits only the segments that
@@ -125,7 +133,8 @@ func (a *Archive) hashedEnd(ctx context.Context, extent []uint64, control *histo
 }
 
 // leastOverhang is more than the hashes of a sound cluster are behind. With a segment's age, it bounds what a restore gives up.
-const leastOverhang = 4 * time.Second
+// Beside a stall it is leastStall, which leaves a distant store the time to take the next segment.
+const leastOverhang, leastStall = 4 * time.Second, 2 * time.Second
 
 // mostLag is more than a segment's age and its replicas' turns to archive it.
 const mostLag = 3 * time.Minute

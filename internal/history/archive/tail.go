@@ -13,7 +13,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +20,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 )
 
@@ -189,7 +187,7 @@ func (a *Archive) readTail(ctx context.Context, lane model.LaneID, t tailObject,
 }
 
 // checkTail reads the best tail that follows a lane's segments. Nothing names a tail, so one is missed by what rests on it:
-// the control lane has stopped hashing, and its last hashes are of epochs that those segments lack, and that are not remade. Time alone also leaps at a restart.
+// the control lane has stopped hashing, and its last hashes are of epochs that those segments lack, and that are not remade.
 func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, extent []uint64, topology *journalpb.Topology, remade uint64) error {
 	last, err := a.BestTail(ctx, lane, extent[lane])
 	if err != nil || int(lane) >= len(topology.GetLanes()) {
@@ -200,8 +198,7 @@ func (a *Archive) checkTail(ctx context.Context, lane model.LaneID, extent []uin
 	control, err := a.endOf(ctx, model.ControlLane, extent[model.ControlLane])
 	end, unread := a.endOf(ctx, lane, extent[lane])
 	reached, hashed := max(end.GetEpoch(), topology.Lanes[lane].AfterEpoch), control.GetChainedEpoch()
-	if err = cmp.Or(err, unread); err != nil || max(reached, remade) >= hashed || control.Epoch <= hashed+index.StalledEpochs ||
-		time.Duration(control.Time-a.hashedEnd(ctx, extent, control).Time) <= leastOverhang {
+	if err = cmp.Or(err, unread); err != nil || max(reached, remade) >= hashed || !a.hasStalled(ctx, extent, control, leastOverhang) {
 		return err
 	}
 	return fmt.Errorf("archive %s %w: it has lane %d only through epoch %d, and the hashes through %d; the lane stalled, and its tail was deleted or has not been archived, "+

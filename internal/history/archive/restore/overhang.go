@@ -209,7 +209,7 @@ type trial struct {
 	// The rest is by lane. ends has the last entry that is archived, and vouched the last before which no input can be missing.
 	overhangs     []*historypb.Overhang
 	ends, vouched []uint64
-	// doubted has the packed stamps of what the lane sent from the epoch doubtedFrom, where its tail or its unhashed markers begin.
+	// doubted has the packed stamps of what the lane sent from the epoch doubtedFrom, where its tail or its remade markers begin.
 	doubtedFrom []model.Epoch
 	doubted     [][]byte
 }

@@ -86,7 +86,11 @@ func (t *trial) remake(ctx context.Context) error {
 			overhang.Remade, rest = append(slices.Clone(d.markers[:hashed]), d.entry()), d.markers[hashed:]
 		}
 		if t.vouched[id] += uint64(len(overhang.Remade)); d.through >= last.Settled && len(rest) > 0 {
-			overhang.Remade, t.doubtedFrom[id] = append(overhang.Remade, rest...), min(t.doubtedFrom[id], max(d.marked, d.through+1))
+			overhang.Remade = append(overhang.Remade, rest...)
+		}
+		// Not even an epoch with remade digests need have a hash to bear it out.
+		if len(overhang.Remade) > 0 {
+			t.doubtedFrom[id] = min(t.doubtedFrom[id], d.marked)
 		}
 		err = cmp.Or(err, t.extend(model.LaneID(id), overhang.Remade))
 	}

@@ -146,11 +146,11 @@ For the same reason, an even lane that loses a replica in a power cut waits if a
 
 ## Clocks that are ahead at a start
 
-**An open bug.** A starting cluster believes its clocks if most of them are ahead. Workers' and agents' clocks could veto the jump. Only a cluster in which every clock is wrong has no way to tell.
+**The limit.** A starting cluster believes its clocks if all of them are ahead. [Workers can veto that](bugs/a-start-believed-clocks-against-the-workers.md), but not at the founding.
 
 In one run, a cluster is founded, or starts after a stop, at the time that all its clocks show. In the other that happens earlier, and all clocks are ahead by the difference. Nothing but a clock tells the time across a reboot, so both get the same dates.
 
-**The proof needs every clock to be wrong, but a majority of lane 0's is enough.** Workers' and agents' clocks only break a tie, and a founding does not compare the operator's.
+**The proof needs every clock to be wrong, but a majority of lane 0's is enough.** That is so if under two workers' machines are heard in time, and at a founding, which does not compare the operator's clock.
 Up to what length of a stop the clocks are believed is a choice. So is the 1% at which logical time then comes back: it cannot go back, and every timer and window stretches by as much as it slows.
 
 Windows end by those dates too, but [no wait for a lost agent's equipment](bugs/a-device-at-work-counted-as-idle.md) does.

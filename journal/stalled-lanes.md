@@ -29,13 +29,13 @@ All of this waits for semantics 6, since an earlier release would call such an a
 - A segment is archived when it closes. A log still lets it go only once it is hashed.
 - A chain that is over 32 epochs behind ends a segment after 5 s.
 - A replica of a data lane that has stood still for 2 s archives what its log has after the archive's last segment as a **tail**, with the files that its reachable holders name. That [needs nothing but the log](bugs/a-lone-replica-archived-no-tail.md). Each further tail of one segment waits twice as long. A lane that returns [keeps its backlog in a tail](bugs/a-restore-ended-where-a-stall-did.md) too.
-- If lane 0 is archived for over 4 s past the verified epoch, the restore's first node writes every lane out, and cuts only what rests on a lost entry. The plan has each lane's end, so that all nodes build the same logs. A recovery that goes back to the archive does the same. Every job is set back, as after any restore, so no command runs again.
+- If lane 0 is archived for over 4 s past the verified epoch, or 2 s if its hashes have stopped, the restore's first node writes every lane out, and cuts only what rests on a lost entry. The plan has each lane's end, so that all nodes build the same logs. A recovery that goes back to the archive does the same. Every job is set back, as after any restore, so no command runs again.
 
 A tail includes entries that are not known to be committed. A follower learns of a commit one message late, and by then its crossings may be stamped elsewhere. But the lane may later go on with other entries. So
 every stamp of a crossing from a tail's epochs is checked by running its sender, and not only those of the last epoch.
 
 If every replica of the lane went down at once, there is no tail. The restore then **remakes** the lost epochs through the last settled one: markers and decisions from the grid, and digests from the cells, run with no input.
-They count only as far as they give the saved hashes, and their crossings balance. Stamps run ahead of the hashes, so the markers go on through the last epoch that a stamp names, and those stamps are checked as a tail's are.
+They count only as far as they give the saved hashes, and their crossings balance. Stamps run ahead of the hashes, so the markers go on through the last epoch that a stamp names, and [all stamps of remade epochs](bugs/a-remade-lane-kept-stamps-without-causes.md) are checked as a tail's are.
 That covers a lane that is empty, idle, or driven by timers.
 
 If the lanes that fit lack the last verified epoch's hash, or must be cut before a checkpoint that they start from, the restore [takes an earlier epoch](bugs/a-checkpoint-within-a-stall-voided-its-backup.md).

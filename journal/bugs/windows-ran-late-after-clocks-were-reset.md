@@ -8,8 +8,10 @@
 
 **Fix.** Clocks that are over 5 s behind do too, for 30 s. If they are set right by then, a stop of up to five minutes is jumped over at once, and devices stay idle until the jump over a longer one.
 
-**Test.** `TestNoWindowRunsLateAfterAStartWithClocksThatAreBehind`.
+Clocks that are over 30 days behind keep it in doubt until they are set, or an operator runs `reprise cluster accept-clocks`. No start believes so long a stop, so only a founding or an operator can have put the last seal that far ahead.
 
-**Cost.** Where logical time is itself ahead, each start of the whole cluster idles the devices for 30 s.
+**Tests.** `TestNoWindowRunsLateAfterAStartWithClocksThatAreBehind` and `TestClocksThatAPowerCutHasSetBackLetNoWindowRunLate`.
 
-**Limit.** Clocks that stay behind for longer look just like that case, so windows then run late.
+**Cost.** Where logical time is itself ahead, each start of the whole cluster idles the devices for 30 s. If it is over 30 days ahead, the first such start needs the operator's word.
+
+**Limit.** Clocks that stay behind for longer, by less than 30 days, look just like that case, so windows then run late.

@@ -32,7 +32,7 @@ const (
 	// tieBreakWait is how long a start waits for more clocks, while those that it has heard disagree.
 	tieBreakWait = 10 * time.Second
 	// settingWait is how long a start keeps devices idle while the clocks are behind its last seal. They say nothing of how long the stop was,
-	// and a time service usually sets them by then. It ends, since the seal may be what is wrong.
+	// and a time service usually sets them by then. It ends, since the seal may be what is wrong, unless they are behind by over likelyStop.
 	settingWait = 30 * time.Second
 	// vouchedFor is how far past an operator's word clocks are still believed.
 	vouchedFor = time.Minute
@@ -84,6 +84,13 @@ type wallTime struct {
 	booked bool
 	// vouched is the latest time that an operator has called true.
 	vouched model.Time
+	// vetoed, if set, is the earlier time that most workers' machines read at a start.
+	vetoed model.Time
+}
+
+// isReset reports whether the clocks are further behind logical time than a start would ever have believed, and no operator has said that they are right.
+func (w wallTime) isReset(now model.Time) bool {
+	return time.Duration(now-w.most) > likelyStop && (w.vouched == 0 || w.most < w.vouched-model.Time(vouchedFor))
 }
 
 // nearest returns the time that a majority bears out and that is nearest to t, or the leader's own if that agrees with it.
@@ -132,8 +139,13 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 		}
 		if h.set(wall.nearest(wall.least), uptime); last == 0 {
 			h.leeway = math.MaxInt64
-		} else if stop := time.Duration(h.now(uptime) - last); stop < 0 || stop > h.leeway {
+		} else if stop := time.Duration(cmp.Or(wall.vetoed, h.now(uptime)) - last); stop < 0 || stop > h.leeway {
 			h.set(last+model.Time(unsealedRun), uptime)
+		} else if wall.vetoed != 0 {
+			h.set(wall.vetoed, uptime)
+		}
+		if wall.vetoed != 0 {
+			h.leeway = handoverLeeway
 		}
 		// The doubt ends below, unless the clocks are wrong, or one of a bare majority is ahead.
 		h.doubted, h.settingUntil = last != 0, uptime+settingWait
@@ -153,7 +165,7 @@ func (h *helm) steer(wall wallTime, last model.Time, uptime time.Duration) (mode
 	}
 	// Clocks that were disbelieved at a start are followed as soon as they are set right.
 	disbelieved := h.leeway >= briefStop && time.Duration(wall.nearest(now)-now) > h.leeway
-	if h.doubted && wall.known && time.Duration(now-wall.most) > handoverLeeway && uptime < h.settingUntil {
+	if h.doubted && wall.known && time.Duration(now-wall.most) > handoverLeeway && (uptime < h.settingUntil || wall.isReset(now)) {
 		h.leeway = min(h.leeway, briefStop)
 	} else if wall.known {
 		if time.Duration(wall.most-wall.least) <= clockTolerance && !disbelieved {

@@ -107,6 +107,9 @@ func (p *Pilot) Problems(seal model.Seal, topology *journalpb.Topology) (problem
 	case seal.Doubted && wall.partial && time.Duration(wall.most-now) > handoverLeeway:
 		problems = append(problems, "the journal nodes' clocks disagree, and nothing shows which is right, so no device runs; "+
 			"set them right, or start the journal node that is down")
+	case seal.Doubted && wall.known && wall.isReset(now):
+		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time, so no device runs; set them right; "+
+			"if they are right, run `reprise cluster accept-clocks`", aheadOrBehind(common)))
 	case common < -wrongBy && seal.Doubted:
 		problems = append(problems, fmt.Sprintf("most journal nodes' clocks are %s logical time, so no device runs for up to %v; set them right",
 			aheadOrBehind(common), settingWait))

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ type ownClock struct {
 // consult returns what the clocks say now. Once logical time is known and not doubted, only the replicas' count.
 func (h *helm) consult(c wallClocks, replicas []uint32, own ownClock, last model.Time, uptime time.Duration) wallTime {
 	wall := c.read(replicas, own.node, own.now, uptime)
+	if !h.known && wall.known && last != 0 {
+		wall.vetoed = c.veto(replicas, own, wall.least, last, uptime)
+	}
 	if h.known && !h.doubted || !wall.partial {
 		return wall
 	}
@@ -40,6 +44,22 @@ func (h *helm) consult(c wallClocks, replicas []uint32, own ownClock, last model
 		return judge(append(readings, readings[at]), len(replicas), own.now)
 	}
 	return wall
+}
+
+// veto returns the time that most workers' machines have not passed, if that is long before the replicas' and not before the last seal, or else 0.
+// One machine cannot veto, nor can agents, since it idles the devices.
+func (c wallClocks) veto(replicas []uint32, own ownClock, least, last model.Time, uptime time.Duration) model.Time {
+	heard := maps.Clone(c)
+	maps.DeleteFunc(heard, func(node model.NodeID, _ *wallClock) bool {
+		return node.Role() != model.Worker && !slices.Contains(replicas, uint32(node))
+	})
+	readings := slices.Sorted(maps.Values(heard.otherMachines(replicas, own, uptime)))
+	if len(readings) < 2 {
+		return 0
+	} else if most := readings[len(readings)/2]; most > last && time.Duration(least-most) > vouchedFor {
+		return most
+	}
+	return 0
 }
 
 // otherMachines returns a reading of each clock that is known to be none of the heard replicas'.

@@ -65,7 +65,7 @@ A running job of 32,000 epochs then replayed from its extracts in 0.4 s. Nothing
 - The catalog keeps every job's description, arguments and result, and each index keeps 512 bytes for each segment that it has seen.
 - Outside the nodes, expired jobs are only in the catalog's copies and in the record's own. If both are lost, a restore needs `--partial`, which gives up the jobs that the grid had forgotten.
 - A rewind to logs that need expired segments is refused. Without the `archive` setting it cannot tell, and its cluster stops taking inputs once the setting is back.
-- A cluster cannot know of one that was restored from its archive. A mark there would let every forgotten drill stop the retention, so a restore copies the history, unless given `--no-copy`.
+- A cluster cannot know of one that was restored from its archive. A mark there would let every forgotten drill stop the retention, so a restore or its cluster [copies the history](bugs/a-restore-without-a-copy-lost-its-history.md).
 - A lineage that was given up is never swept.
 - If some of a kept job's history is lost, nothing is collected until an operator gives that job up.
 

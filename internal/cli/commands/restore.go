@@ -61,8 +61,8 @@ func newRestoreCommand() *cobra.Command {
 	// Restores an archive that lacks segments, or whose lanes end over three minutes apart. Off, as history would be
 	// dropped: set it once you know that nothing more can be found. Gain not measured (journal/bugs/missing-receipt-cut-the-archive.md).
 	flags.BoolVar(&r.partial, "partial", false, "if the archive lacks segments, files or the end of a lane, save all that is left, and say what is gone")
-	// Saves the time and the room of a copy. Off, as the old cluster may delete what the new one reads: set it when that is gone for good. Gain not measured (journal/horizon.md).
-	flags.BoolVar(&r.noCopy, "no-copy", false, "go on reading the old archive, in place of copying its history to the new one")
+	// Saves the time of a copy. Off, as the new cluster needs the old archive for longer: set it when every second counts. Gain not measured (journal/horizon.md).
+	flags.BoolVar(&r.noCopy, "no-copy", false, "copy no history now, and leave that to the new cluster")
 	// Frees the old archive at once. Off, as a long history then keeps the cluster down for hours: set it when the old one is about to go. Gain not measured (journal/restore-keeps-the-calendar.md).
 	flags.BoolVar(&r.awaitCopy, "wait-for-copy", false, "copy all of the history now, however long that takes")
 	// Keeps the calendar of a cluster that had the last release's rules. Off, as that release's nodes could then not join: set it when all are upgraded. It has no gain to measure.
@@ -119,7 +119,7 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 		options := restore.Options{
 			From: r.from, Lineage: r.lineage, Archive: cluster.ArchiveLocation(), Setting: cluster.Archive, Topology: cluster.Topology(), Node: config.ID(name), Dir: dirOf(name),
 			Added: cluster.AddedJournals(), Cluster: cluster.ID, FirstToken: firstToken[:], AuthoritySince: authoritySince, Partial: r.partial, Copy: !r.noCopy && i == len(names)-1,
-			Finalize: r.finalize,
+			CopyLater: r.noCopy && i == len(names)-1, Finalize: r.finalize,
 		}
 		if !r.awaitCopy {
 			options.CopyFor = copyFor
@@ -134,12 +134,12 @@ func (r *restoreCommand) run(command *cobra.Command, names []string) error {
 	if end.StandIns != "" {
 		fmt.Fprintf(command.ErrOrStderr(), "The replicas of the journal nodes that were removed go to these, which need a restore as the founders do: %s\n", end.StandIns)
 	}
-	if r.noCopy {
+	if r.noCopy && !end.Copying {
 		fmt.Fprintln(command.ErrOrStderr(), "The earlier history stays in the old archive, and is lost if the old cluster deletes it. "+
 			"If that cluster runs, or may start again, give it `reprise horizon keep forever`, and do not move its horizon.")
 	}
 	if end.Copying {
-		fmt.Fprintln(command.ErrOrStderr(), "The history is long, so the cluster will finish copying it while it serves. "+
+		fmt.Fprintln(command.ErrOrStderr(), "The cluster will finish copying the history while it serves. "+
 			"Keep the old archive and any that it reads, and let no horizon move there, for as long as `reprise cluster` says so.")
 	}
 	if !end.Rules.KeepsCalendars() {

@@ -28,10 +28,10 @@ func restoredInDebt(t *testing.T) (old, c *nodetest.Cluster, job *reprisev1.Job,
 	logs = old.Logs(&reprisev1.LogsRequest{Job: job.Id, ThroughEpoch: job.EndEpoch})
 	awaitArchived(t, old, job.EndEpoch+100)
 	old.Stop(old.Nodes()...)
-	for _, id := range nodesOf(c, model.Journal) {
+	for i, id := range nodesOf(c, model.Journal) {
 		end, err := restore.Node(t.Context(), restore.Options{
 			From: old.ArchiveLocation(), Archive: c.ArchiveLocation(), Setting: c.Archive, Topology: c.Topology(), Node: id, Dir: c.DataDir(id), Cluster: c.ID,
-			Copy: true, CopyFor: time.Nanosecond,
+			CopyLater: i == 0, Copy: i > 0, CopyFor: time.Nanosecond,
 		})
 		if err != nil || !end.Copying {
 			t.Fatalf("%s: %+v, %v", id, end, err)

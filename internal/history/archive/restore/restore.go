@@ -65,6 +65,8 @@ type Options struct {
 	Copy bool
 	// CopyFor, if set, is how long that may take before the rest is left to the new cluster, if its rules allow that.
 	CopyFor time.Duration
+	// CopyLater leaves all of the copy to the new cluster, if its rules allow that. It is for a restore without Copy.
+	CopyLater bool
 	// Finalize puts the newest rules in force, even if the history and the configuration have the last release's.
 	Finalize bool
 	// Log, if set, is used in place of the default.
@@ -203,7 +205,7 @@ func (o Options) prepare(ctx context.Context, own *archive.Archive, begun *histo
 	if err != nil {
 		return End{}, suggestPartial(err, o.Partial)
 	}
-	if o.Copy {
+	if o.Copy || o.CopyLater && rules.InForce(plan.Topology).CopiesWhileServing() {
 		if end.Copying, err = o.copyHistory(ctx, plan); errors.Is(err, archive.ErrOvertaken) {
 			return End{}, fmt.Errorf("%w; set a new `archive`, and restore again", err)
 		} else if err != nil {
@@ -235,6 +237,9 @@ func (o Options) copyHistory(ctx context.Context, plan *historypb.RecoveryPlan) 
 		return false, err
 	}
 	defer heir.Close()
+	if !o.Copy {
+		o.CopyFor = time.Nanosecond
+	}
 	if o.CopyFor == 0 || !rules.InForce(plan.Topology).CopiesWhileServing() {
 		return false, heir.CopyHistory(ctx)
 	} else if debt, err := heir.Debt(ctx); debt != nil || err != nil { // Another node has had its try.

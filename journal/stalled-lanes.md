@@ -66,13 +66,14 @@ If a stalled lane took an input in its last seconds that no running replica hold
 A recovery from the nodes' disks has the same limit. If that gives up inputs, and over 10 s of the archive, the restore needs `--partial`. It prints where each lane ends, and how much more the archive has. With calls between two lanes, and all replicas of one killed 40 s before the site,
 the sound lane lost 646 of 768 acknowledged messages.
 
-We looked for a way round, and built none:
+We looked for a way round, and merged none:
 
 | Way | Why not |
 |---|---|
 | Keep the later entries, and hash the epochs again without the lost input | It serves only if the input had no effect outside its lane. A job that ends, books or calls has one, and that stamp would have no cause, so [no replay would match](limits.md#an-input-on-no-running-replica). |
 | Remake the lane's stamps from their senders, as its markers are remade | Nothing else records in which epoch and order the lane took them, and a client's input has no sender to run. |
-| Have the workers hand over what they were fed | It would serve while a worker outlives the replicas. But workers would have to keep every input until it is archived, and gain a way into the archive. |
+| Have the workers hand over what they were fed | It would serve while a worker outlives the replicas. But workers would have to keep every input until it is archived, and gain a way into the archive. They are fed only their own shards, so the restore would have to merge those into remade entries. |
+| Have a replica archive its tail as it stops | [Tried](experiments/tail-at-a-stop.patch), with one run each. When all three got SIGTERM 25 s before the disaster, the sound lane lost 4 s, and not 29. After SIGKILL it still lost 28. Every stop of any node would write each lane's last seconds, and wait up to 2 s for a silent store. Tests that stop a lane would no longer reach the remaking. It was not run against the other tests, and is worth finishing. |
 | Hash an epoch only once it is archived | Every hash, and all that waits for one, would come 5 s later and depend on the store. |
 
 A replica that starts again before the site is lost archives its tail, even without a majority.

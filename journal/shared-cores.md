@@ -11,7 +11,7 @@ A *machine* is the set of workers with the same kernel, host name and allowed co
 | Copy | Starts |
 |---|---|
 | A shard's first two, or one that decides a dispute or lets a worker leave | At once |
-| A third in a zone of its own. Without zones, one on a machine of its own while none is lost. Any third, if all workers have always shared one machine. | At once. It takes what its forerunner freed, or at worst slows one zone. |
+| A third in a zone of its own. With one zone or none, one on a machine of its own while none is lost. Any third, if all workers have always shared one machine. | At once. It takes what its forerunner freed, or at worst slows one zone. |
 | A third that stands in for a lost zone or machine | While the machine's workers use under 80% of it |
 | One that replaces a slow copy, tries a shard elsewhere, or moves for load | The same |
 
@@ -38,4 +38,5 @@ None of this is journaled, and a node of the last release ignores the new fields
 - While a zone is lost and the others are over 80% busy, shards have two copies. One more death then stalls them until a copy has caught up.
 - Other programs and journal nodes are not counted. Workers in containers with their own host names, or with cores that only overlap, count as separate machines.
 - A copy that catches up still runs as fast as it can, which on a machine of one core delayed routes by up to 0.7 s.
+- In a cluster of two zones, every third copy counts as a stand-in. Without zones, a leader that is elected after a machine's loss does not know of it.
 - A cluster whose load grows while a zone is out keeps its stand-ins.

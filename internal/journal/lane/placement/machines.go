@@ -145,10 +145,11 @@ func (l *Lane) roommates(shard int, m *member, leavers ...model.NodeID) (n int) 
 // or at worst slows one zone.
 func (l *Lane) mayStandIn(shard int, m *member, s *Shard) bool {
 	lost := len(l.machines) < l.mostMachines
-	if m.zone != "" {
+	if m.zone != "" && slices.ContainsFunc(l.members, func(other *member) bool { return other.zone != m.zone }) {
 		lost = l.zonesBesides(shard)[m.zone] > 0
 	}
-	optional := len(l.Workers[shard]) >= Quorum && !s.Disputed && l.mostMachines > 1
+	leaving := slices.ContainsFunc(l.Workers[shard], func(node model.NodeID) bool { return l.member(node).leaving })
+	optional := len(l.Workers[shard]) >= Quorum && !s.Disputed && !leaving && l.mostMachines > 1
 	return !optional || !lost && l.roommates(shard, m) == 0 || l.machineOf(m).fits(s)
 }
 

@@ -138,6 +138,28 @@ func TestAShardGetsItsSecondCopyHoweverFullTheCoresAre(t *testing.T) {
 	h.wantCopies(t, Quorum)
 }
 
+func TestAWorkerCanLeaveFullCoresWhileAZoneIsLost(t *testing.T) {
+	h := newHall(1, 20, "a", "b", "c")
+	h.others[2], h.others[3], h.alive = 1000, 1000, h.alive[perMachine:]
+	h.work(20, slowOn())
+	h.leaving = h.Workers[0][0]
+	if h.work(600, slowOn()); len(h.shardsOf(h.leaving)) > 0 {
+		t.Errorf("it still runs shards %v", h.shardsOf(h.leaving))
+	}
+}
+
+func TestAMachineThatReturnsGetsAllItsCopiesAtOnce(t *testing.T) {
+	for _, zones := range [][]string{{"a", "b", "c"}, {"a", "a", "a"}, {"", "", ""}} {
+		h := newHall(1, 55, zones...)
+		all := h.alive
+		h.alive = all[perMachine:]
+		h.work(100, slowOn())
+		h.alive = all
+		h.work(2, slowOn())
+		h.wantApart(t)
+	}
+}
+
 func TestASlowCopyIsNotReplacedOnFullCores(t *testing.T) {
 	h := newHall(1, 20, "a", "b", "c")
 	slow := h.Workers[0][0]

@@ -84,7 +84,10 @@ type Members struct {
 	Voters   []uint32               `protobuf:"varint,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners []uint32               `protobuf:"varint,2,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// If this entry changed the voters, those before it. A replica may count by them until the next entry of members is committed.
-	FormerVoters  []uint32 `protobuf:"varint,3,rep,packed,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
+	FormerVoters []uint32 `protobuf:"varint,3,rep,packed,name=former_voters,json=formerVoters,proto3" json:"former_voters,omitempty"`
+	// From semantics 7, the voter whose place the newest one is taking. A decision then needs a majority of
+	// former_voters and a majority of the voters without this one, and the next entry of members removes it.
+	Leaving       uint32 `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +141,13 @@ func (x *Members) GetFormerVoters() []uint32 {
 		return x.FormerVoters
 	}
 	return nil
+}
+
+func (x *Members) GetLeaving() uint32 {
+	if x != nil {
+		return x.Leaving
+	}
+	return 0
 }
 
 // The first record of a segment: all that earlier segments would tell, so that opening reads none of them.
@@ -686,11 +696,12 @@ var File_reprise_journal_v1_wal_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_wal_proto_rawDesc = "" +
 	"\n" +
-	"\x1creprise/journal/v1/wal.proto\x12\x12reprise.journal.v1\"b\n" +
+	"\x1creprise/journal/v1/wal.proto\x12\x12reprise.journal.v1\"|\n" +
 	"\aMembers\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x02 \x03(\rR\blearners\x12#\n" +
-	"\rformer_voters\x18\x03 \x03(\rR\fformerVoters\"G\n" +
+	"\rformer_voters\x18\x03 \x03(\rR\fformerVoters\x12\x18\n" +
+	"\aleaving\x18\x04 \x01(\rR\aleaving\"G\n" +
 	"\fLogDirectory\x127\n" +
 	"\x05lanes\x18\x01 \x03(\v2!.reprise.journal.v1.LaneDirectoryR\x05lanes\"\xa6\x02\n" +
 	"\rLaneDirectory\x12\x12\n" +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/journal/hop"
@@ -150,6 +151,7 @@ func (l *Lane) adopt(topology *journalpb.Topology) {
 	l.log.Topology = topology
 	replicas := logbook.NodeIDs(topology.Lanes[l.log.Lane].Replicas)
 	l.log.Raft.SetMembers(replicas)
+	l.log.Raft.AllowSwaps(rules.InForce(topology).SwapsVoters())
 	// A drained node that has not been replaced is given no lead, but may keep one.
 	zone := slices.DeleteFunc(slices.Clone(zones.Leaders(topology, l.log.Replicas())), func(id uint32) bool {
 		return id != uint32(l.env.Self().Node) && slices.Contains(topology.Drained, id)

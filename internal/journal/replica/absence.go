@@ -233,7 +233,7 @@ func (g *Group) watchAbsences() {
 	switch {
 	case len(silent) == 0 || len(witnesses) == 0 && !inForce(a) || len(g.members.GetVoters())-len(silent) < majority(g.members):
 	case !inForce(a):
-		if g.lead.changeIndex <= g.applied && g.now >= g.lead.changesUntil && g.committed.index > g.lead.openedAt {
+		if !swapping(g.members) && g.lead.changeIndex <= g.applied && g.now >= g.lead.changesUntil && g.committed.index > g.lead.openedAt {
 			g.lead.openedAt = g.committed.index
 			g.learnAbsence(&journalpb.Absence{
 				Term: g.term, Index: g.committed.index, Stage: journalpb.Absence_STAGE_OPEN,

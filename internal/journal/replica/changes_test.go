@@ -16,22 +16,26 @@ type change struct {
 	from           int
 	to             []int
 	isDead, isFull bool
+	noSwaps        bool
 }
 
 var changes = map[string]change{
-	"one grows to three":     {from: 1, to: []int{1, 2, 3}},
-	"three grow to five":     {from: 3, to: []int{1, 2, 3, 4, 5}},
-	"five shrink to three":   {from: 5, to: []int{3, 4, 5}},
-	"three shrink to one":    {from: 3, to: []int{3}},
-	"three move":             {from: 3, to: []int{4, 5, 6}},
-	"one of three was dead":  {from: 3, to: []int{2, 3, 4}, isDead: true},
-	"one was dead, one full": {from: 3, to: []int{2, 3, 4}, isDead: true, isFull: true},
-	"one of five was dead":   {from: 5, to: []int{2, 3, 4, 5, 6}, isDead: true},
+	"one grows to three":        {from: 1, to: []int{1, 2, 3}},
+	"three grow to five":        {from: 3, to: []int{1, 2, 3, 4, 5}},
+	"five shrink to three":      {from: 5, to: []int{3, 4, 5}},
+	"three shrink to one":       {from: 3, to: []int{3}},
+	"three move":                {from: 3, to: []int{4, 5, 6}},
+	"one of three moves":        {from: 3, to: []int{1, 2, 4}},
+	"one of five moves":         {from: 5, to: []int{1, 2, 3, 4, 6}},
+	"one is replaced as of old": {from: 3, to: []int{2, 3, 4}, isDead: true, noSwaps: true},
+	"one of three was dead":     {from: 3, to: []int{2, 3, 4}, isDead: true},
+	"one was dead, one full":    {from: 3, to: []int{2, 3, 4}, isDead: true, isFull: true},
+	"one of five was dead":      {from: 5, to: []int{2, 3, 4, 5, 6}, isDead: true},
 }
 
 // begin returns a cluster that has just been asked for the change, and its running replicas.
 func (ch change) begin(t *testing.T, seed uint64) (c *cluster, running []model.NodeID) {
-	if c = warm(t, seed, ch.from, withWorkers); ch.isFull {
+	if c = warm(t, seed, ch.from, withWorkers, func(c *cluster) { c.noSwaps = ch.noSwaps }); ch.isFull {
 		c.pace = 100 * ms // which leaves the reserve some room
 	}
 	if running = slices.Clone(c.founders); ch.isDead {

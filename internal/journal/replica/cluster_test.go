@@ -35,6 +35,7 @@ type cluster struct {
 	config     func(*Config)
 	started    func(*Group)
 	wanted     []model.NodeID
+	noSwaps    bool
 	witnesses  []model.NodeID
 	drained    []model.NodeID
 	placeOf    func(model.NodeID) (zone string, machine uint64)
@@ -138,6 +139,7 @@ func (c *cluster) newHost(env actor.Env, log *wal.Log, lane int, holdings *leads
 	h.index, h.chain = config.Applied, h.truth.chain[config.Applied]
 	h.Group = New(env, config, h)
 	h.SetMembers(c.wanted)
+	h.AllowSwaps(!c.noSwaps)
 	h.SetWitnesses(c.witnesses, 0)
 	h.SetDrained(c.drained, c.witnesses)
 	h.UseCouriers(1)

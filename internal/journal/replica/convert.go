@@ -69,7 +69,22 @@ func receivedEntry(e *meshpb.RaftEntry) wal.Entry {
 
 func confState(members *journalpb.Members) *raftpb.ConfState {
 	widen := func(node uint32) uint64 { return uint64(node) }
-	return &raftpb.ConfState{Voters: convert(members.GetVoters(), widen), Learners: convert(members.GetLearners(), widen), AutoLeave: new(false)}
+	state := &raftpb.ConfState{Voters: convert(members.GetVoters(), widen), Learners: convert(members.GetLearners(), widen), AutoLeave: new(false)}
+	if swapping(members) {
+		state.Voters, state.VotersOutgoing = convert(afterSwap(members).Voters, widen), convert(members.FormerVoters, widen)
+	}
+	return state
+}
+
+func storedMembers(state *raftpb.ConfState) *journalpb.Members {
+	narrow := func(id uint64) uint32 { return uint32(id) }
+	members := &journalpb.Members{Voters: convert(state.GetVoters(), narrow), Learners: convert(state.GetLearners(), narrow)}
+	if former := convert(state.GetVotersOutgoing(), narrow); len(former) > 0 {
+		leaving := except(former, members.Voters)[0]
+		members = withVoter(members, nodeID(leaving))
+		members.FormerVoters, members.Leaving = former, leaving
+	}
+	return members
 }
 
 func raftSnapshot(s wal.Snapshot) *raftpb.Snapshot {
@@ -77,11 +92,8 @@ func raftSnapshot(s wal.Snapshot) *raftpb.Snapshot {
 }
 
 func storedSnapshot(s *raftpb.Snapshot) *wal.Snapshot {
-	narrow := func(id uint64) uint32 { return uint32(id) }
 	meta := s.GetMetadata()
-	return &wal.Snapshot{Index: meta.GetIndex(), Term: meta.GetTerm(), Data: s.GetData(), Members: &journalpb.Members{
-		Voters: convert(meta.GetConfState().GetVoters(), narrow), Learners: convert(meta.GetConfState().GetLearners(), narrow),
-	}}
+	return &wal.Snapshot{Index: meta.GetIndex(), Term: meta.GetTerm(), Data: s.GetData(), Members: storedMembers(meta.GetConfState())}
 }
 
 func wireSnapshot(s *wal.Snapshot) *meshpb.RaftSnapshot {
@@ -121,8 +133,9 @@ func receivedMessage(from, to model.NodeID, wire *meshpb.RaftMessage) *raftpb.Me
 	if wire.GetSnapshot() != nil {
 		snapshot := receivedSnapshot(wire.GetSnapshot())
 		// Raft refuses a snapshot that omits its receiver, as one does that is older than the receiver's joining.
-		if !isMember(snapshot.Members, to) {
-			snapshot.Members = withLearner(snapshot.Members, to)
+		if sent := snapshot.Members; !isMember(sent, to) {
+			snapshot.Members = withLearner(sent, to)
+			snapshot.Members.FormerVoters, snapshot.Members.Leaving = sent.GetFormerVoters(), sent.GetLeaving()
 		}
 		m.Snapshot = raftSnapshot(snapshot)
 	}
@@ -159,5 +172,10 @@ func wellFormed(m *meshpb.RaftMessage) bool {
 
 func validMembers(m *journalpb.Members) bool {
 	all := slices.Sorted(slices.Values(slices.Concat(m.GetVoters(), m.GetLearners())))
-	return len(m.GetVoters()) > 0 && all[0] != 0 && len(slices.Compact(slices.Clone(all))) == len(all)
+	return len(m.GetVoters()) > 0 && all[0] != 0 && len(slices.Compact(slices.Clone(all))) == len(all) && (!swapping(m) || validSwap(m))
+}
+
+// validSwap requires the former voters to be all but one of the voters, with the one that leaves among them.
+func validSwap(m *journalpb.Members) bool {
+	return len(m.FormerVoters) == len(m.Voters)-1 && len(except(m.Voters, m.FormerVoters)) == 1 && slices.Contains(m.FormerVoters, m.Leaving)
 }

@@ -104,6 +104,7 @@ type Group struct {
 	committed  position // durable here and known to be committed
 	members    *journalpb.Members
 	wanted     []model.NodeID
+	maySwap    bool
 	promotable func(model.NodeID) bool
 
 	voucher voucher
@@ -363,7 +364,7 @@ func (g *Group) Propose(data []byte) (index uint64, err error) {
 // Compact replaces the entries through an applied index with the machine's state at that index,
 // which a replica that is further behind gets through Restore. The data must fit in a message.
 func (g *Group) Compact(index uint64, data []byte) {
-	// Raft's snapshots cannot carry former voters, so none is taken where those still matter.
+	// Raft's snapshots carry former voters only in a swap, so none is taken where those still matter.
 	fresh := len(g.members.GetFormerVoters()) > 0 && len(g.membersAt(index).GetFormerVoters()) > 0
 	if index >= g.store.first && index <= g.applied && !fresh {
 		if at := g.durable(index); at.term != 0 {

@@ -63,10 +63,13 @@ func isMember(m *journalpb.Members, node model.NodeID) bool {
 }
 
 func without(m *journalpb.Members, node model.NodeID) *journalpb.Members {
-	drop := func(nodes []uint32) []uint32 {
-		return slices.DeleteFunc(slices.Clone(nodes), func(n uint32) bool { return n == uint32(node) })
-	}
-	return &journalpb.Members{Voters: drop(m.GetVoters()), Learners: drop(m.GetLearners())}
+	gone := []uint32{uint32(node)}
+	return &journalpb.Members{Voters: except(m.GetVoters(), gone), Learners: except(m.GetLearners(), gone)}
+}
+
+// except returns the nodes that are not among the others.
+func except(nodes, others []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool { return slices.Contains(others, node) })
 }
 
 func withLearner(m *journalpb.Members, node model.NodeID) *journalpb.Members {
@@ -89,10 +92,15 @@ func (g *Group) reconfigure(change raftpb.ConfChangeType, id uint64) {
 
 // adopt gives Raft new members.
 func (g *Group) adopt(members *journalpb.Members) {
-	for _, voter := range members.GetVoters() {
+	g.leaveSwap()
+	voters, learners := members.GetVoters(), members.GetLearners()
+	if swapping(members) {
+		voters, learners = members.FormerVoters, slices.Concat(learners, except(voters, members.FormerVoters))
+	}
+	for _, voter := range voters {
 		g.reconfigure(raftpb.ConfChangeAddNode, uint64(voter))
 	}
-	for _, learner := range members.GetLearners() {
+	for _, learner := range learners {
 		g.reconfigure(raftpb.ConfChangeAddLearnerNode, uint64(learner))
 	}
 	var gone []uint64
@@ -103,6 +111,9 @@ func (g *Group) adopt(members *journalpb.Members) {
 	})
 	for _, id := range gone {
 		g.reconfigure(raftpb.ConfChangeRemoveNode, id)
+	}
+	if swapping(members) {
+		g.enterSwap(members)
 	}
 	former := g.members.GetFormerVoters()
 	g.members = members
@@ -160,6 +171,10 @@ func (g *Group) forgetProgress(node model.NodeID) {
 	if g.role != raft.StateLeader || !isMember(g.members, node) {
 		return
 	}
+	if swapping(g.members) { // Raft takes no such change then, and a new term forgets as well.
+		g.Resign()
+		return
+	}
 	add := raftpb.ConfChangeAddLearnerNode
 	if isVoter(g.members, node) {
 		add = raftpb.ConfChangeAddNode
@@ -190,15 +205,22 @@ func (g *Group) changeMembers(keepingUp map[model.NodeID]bool) (done bool) {
 		return false
 	}
 	next := g.nextMembers(keepingUp)
-	if next != nil && (slices.Equal(next.GetVoters(), g.members.GetVoters()) || g.mayChangeVoters()) && g.node.ProposeConfChange(confChange(next)) == nil {
+	if next == nil {
+		return true
+	}
+	change := confChange(next)
+	if swapping(g.members) {
+		change.Changes = nil // which is how Raft knows the end of one
+	}
+	if (slices.Equal(next.GetVoters(), g.members.GetVoters()) || g.mayChangeVoters()) && g.node.ProposeConfChange(change) == nil {
 		g.last.index++
 		g.lead.changeIndex = g.last.index
 	}
-	return next == nil
+	return false
 }
 
 func (g *Group) isWanted(node model.NodeID) bool {
-	return len(g.wanted) == 0 || slices.Contains(g.wanted, node)
+	return (len(g.wanted) == 0 || slices.Contains(g.wanted, node)) && uint32(node) != g.members.GetLeaving()
 }
 
 func (g *Group) allWantedVote() bool {
@@ -207,6 +229,13 @@ func (g *Group) allWantedVote() bool {
 
 // nextMembers returns the members after one more change, or nil if none is due or would leave a working majority.
 func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members {
+	// A swap only goes forward, whatever is wanted by now.
+	if swapping(g.members) {
+		if nodeID(g.members.Leaving) == g.self {
+			return nil
+		}
+		return g.firstThatWorks(keepingUp, afterSwap(g.members))
+	}
 	// Two entries follow a change of voters. Once the first is committed, nobody can count by the former voters.
 	// A disk that holds the second knows that, so no census waits for them after a power cut.
 	if len(g.members.GetFormerVoters())+len(g.lead.formerVoters) > 0 {
@@ -218,7 +247,7 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 			return withLearner(g.members, node)
 		}
 		if !isVoter(g.members, node) && keepingUp[node] && (g.promotable == nil || g.promotable(node)) {
-			options = append(options, withVoter(g.members, node))
+			options = append(options, g.promoted(node))
 		}
 	}
 	for _, node := range g.Members() {
@@ -226,6 +255,10 @@ func (g *Group) nextMembers(keepingUp map[model.NodeID]bool) *journalpb.Members 
 			options = append(options, without(g.members, node))
 		}
 	}
+	return g.firstThatWorks(keepingUp, options...)
+}
+
+func (g *Group) firstThatWorks(keepingUp map[model.NodeID]bool, options ...*journalpb.Members) *journalpb.Members {
 	// A lane that has no healthy majority has none to lose, and can reach new disks only with the votes of full ones.
 	outOfRoom := !g.Writable() || !g.quorum(g.members, func(p *peer) bool { return keepingUp[p.node] })
 	works := func(p *peer) bool {

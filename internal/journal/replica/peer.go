@@ -72,6 +72,9 @@ func (g *Group) peer(node model.NodeID) *peer {
 
 // quorum reports whether this replica and the peers that pass a test are a majority of the voters.
 func (g *Group) quorum(members *journalpb.Members, test func(*peer) bool) bool {
+	if swapping(members) {
+		return g.quorum(&journalpb.Members{Voters: members.FormerVoters}, test) && g.quorum(afterSwap(members), test)
+	}
 	count := 0
 	for _, voter := range members.GetVoters() {
 		if node := model.NodeID(voter); node == g.self || test(g.peer(node)) {

@@ -194,7 +194,7 @@ func (g *Group) hasNoNewcomer(c census, since time.Duration) bool {
 func (t tally) needsWorker() bool { return t.voters < selfReliant || t.silent > t.gone && !t.excused }
 
 // trustsADisk is false if every majority has a voter that has been running.
-func (c census) trustsADisk() bool { return len(c.unheard)+c.unproven >= majority(c.members) }
+func (c census) trustsADisk() bool { return len(c.unheard)+c.unproven >= smallestQuorum(c.members) }
 
 // shortfall says so if a witness has seen a commit that the heard logs lack. Only a voter that was not heard can make that up.
 func (g *Group) shortfall(c census) string {

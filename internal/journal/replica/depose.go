@@ -34,7 +34,7 @@ func (c census) needsDeposing() bool {
 }
 
 func (g *Group) depose(c census) {
-	if d := &g.guard.deposition; d.term == 0 && !g.guard.fenced && c.needsDeposing() && g.doubt(c) == "" {
+	if d := &g.guard.deposition; d.term == 0 && (!g.guard.fenced || g.floorIsOutOfReach()) && c.needsDeposing() && g.doubt(c) == "" {
 		d.term = c.floor.term + 1
 		g.logger.Warn("starting without replicas that do not answer", "silent", names(c.unheard))
 		g.raiseTerm(d.term)

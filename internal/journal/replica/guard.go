@@ -89,6 +89,10 @@ func (g *Group) checkGuard() {
 		gd.members = members
 		g.beginCensus()
 	}
+	// A census without those who have fallen silent may set a lower floor. It stands only if it has heard enough by itself.
+	if g.floorIsOutOfReach() && slices.ContainsFunc(g.peers, func(p *peer) bool { return g.mayBeGone(p.node) && p.reportedSince(gd.censusSince) != nil }) {
+		g.beginCensus()
+	}
 	if g.now >= gd.probeAt {
 		g.probeForFloor()
 	}
@@ -108,6 +112,15 @@ func (g *Group) checkGuard() {
 	if gd.fenced && !durable.before(gd.floor.log) && g.config.Log.State(g.config.Lane).Term >= gd.floor.term && g.absence.saved == g.absence.known {
 		g.prove()
 	}
+}
+
+// floorIsOutOfReach reports whether only silent peers have the entries that this replica waits for.
+func (g *Group) floorIsOutOfReach() bool {
+	gd := &g.guard
+	return gd.fenced && !gd.proven && g.leader == 0 && g.last.before(gd.floor.log) && !slices.ContainsFunc(g.peers, func(p *peer) bool {
+		report := p.report.GetReport()
+		return !g.mayBeGone(p.node) && !(position{report.GetLastTerm(), report.GetLastIndex()}).before(gd.floor.log)
+	})
 }
 
 // heed takes a floor from a census, if that has heard enough.
@@ -233,7 +246,7 @@ func (g *Group) Waiting() string {
 	if g.Current() {
 		return ""
 	}
-	if g.guard.fenced {
+	if g.guard.fenced && !g.floorIsOutOfReach() {
 		return fmt.Sprintf("catching up with its peers: at entry %d of %d", g.applied, g.guard.floor.log.index)
 	}
 	c := g.takeCensus(g.guard.censusSince)

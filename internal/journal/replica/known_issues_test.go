@@ -47,15 +47,3 @@ func TestAReplicaRestartsWithoutADeadOneThoughNoWitnessEverHadRoom(t *testing.T)
 	c.start(node(2))
 	c.settle(10*time.Second, nodes(2)...)
 }
-
-func TestALaneGoesOnThoughANewcomerDiesJustAfterItsReport(t *testing.T) {
-	t.Parallel()
-	knownbug.Fails(t, "after 10s, still waiting for progress")
-	p := &play{cluster: warm(t, 1, 4, withWorkers), befall: keptOrLost["rolled back"]}
-	p.backups = p.backUp()
-	leader := p.leader(0).self
-	p.forgetBesideANewcomer(append(among(leader), p.others(leader)...))
-	p.await(time.Second, "its report", func() bool { h := p.host(leader, 0); return h != nil && h.guard.fenced })
-	p.sim.Node(node(5)).Crash()
-	p.settle(10*time.Second, p.founders...)
-}

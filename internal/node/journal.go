@@ -104,7 +104,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	}
 	defer history.Close()
 	expiring := &expiry{mesh: mesh, history: history, files: stored, heeding: o.identity}
-	health := &journalHealth{api: &started, expiry: expiring, mesh: mesh, journal: journal, history: history, files: stored, fs: fs, strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
+	health := &journalHealth{api: &started, expiry: expiring, mesh: mesh, journal: journal, history: history, files: stored, free: &freeSpace{fs: fs}, pulse: newDiskPulse(), strays: o.identity.Problems, acceptLoss: o.AcceptLoss, founding: o.founding.Problems(journal)}
 	watcher, stopWatching, err := o.startMonitor(monitor.Config{Mesh: mesh, Members: members, Probe: health.probe, OutOfTouch: health.outOfTouch, Roll: known})
 	if err != nil {
 		return err
@@ -127,6 +127,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 		return err
 	}
 	defer stopFollowing()
+	api.MindDisk(health.pulse.untilHung)
 	api.Remember(told)
 	api.ServeLogins(o.Cluster.SignOn.Provider())
 	forJoiners, err := o.Cluster.ForJoiners()
@@ -140,7 +141,7 @@ func runJournal(ctx context.Context, o Options, credentials *pki.Credentials, me
 	api.MountInternal(o.identity.Guard(stored.Handler()))
 	api.KeepPartsIn(rerunFiles(fs))
 	api.Mux().Handle(o.founding.Handler(journal))
-	api.MountInternal(o.identity.Guard(history.Handler()))
+	api.MountInternal(o.identity.Guard(history.Handler(health.pulse.hung)))
 	recovery.Running(func(ctx context.Context) *historypb.StandResponse { return standing(ctx, mesh, journal) })
 	api.MountInternal(recovery.Handler())
 	watcher.Register(api.Metrics()...)

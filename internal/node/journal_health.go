@@ -20,7 +20,6 @@ import (
 	"github.com/reprise-grid/reprise/internal/node/monitor"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/live"
-	"github.com/reprise-grid/reprise/internal/platform/disk"
 	"github.com/reprise-grid/reprise/internal/platform/stall"
 )
 
@@ -39,13 +38,13 @@ type journalHealth struct {
 	history *keeper.Keeper
 	expiry  *expiry
 	files   *files.Store
-	fs      disk.FS
+	free    *freeSpace
 	// api holds nil until the gateway has started.
 	api *atomic.Pointer[gateway.Gateway]
 	// acceptLoss is the flag, which should not outlast the emergency.
 	acceptLoss bool
 	filling    diskForecast
-	pulse      diskPulse
+	pulse      *diskPulse
 	syncs      syncTimes
 	// founding says if the node waits for a history.
 	founding func() []string
@@ -98,7 +97,7 @@ func (h *journalHealth) probe(ctx context.Context, status *reprisev1.NodeStatus)
 	}
 	stuck := h.pulse.stuckFor()
 	status.DiskStuck, status.SyncMs = stuck >= stall.Limit, uint32(h.syncs.mean().Milliseconds())
-	if status.DiskFreeBytes = freeBytes(h.fs); !h.journal.Log().Writable() {
+	if status.DiskFreeBytes = h.free.bytes(); !h.journal.Log().Writable() {
 		monitor.NotReady(status, fmt.Sprintf("its disk is full or failing, with %d MiB free; free some space, or replace the disk", status.DiskFreeBytes>>20))
 	} else if status.DiskStuck {
 		monitor.NotReady(status, fmt.Sprintf("its disk has finished no write for %v; check the disk, or replace the node", stuck.Truncate(time.Second)))

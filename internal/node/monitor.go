@@ -53,9 +53,10 @@ func freeBytes(fs disk.FS) uint64 {
 }
 
 func probeWorker(mesh *live.Node, fs disk.FS) func(context.Context, *reprisev1.NodeStatus) []stall.Mark {
+	free := &freeSpace{fs: fs}
 	return func(ctx context.Context, status *reprisev1.NodeStatus) []stall.Mark {
 		copies, answered := monitor.Ask[map[uint32]int](ctx, mesh, actor.PortMain, worker.CountCopies{})
-		status.Lanes, status.DiskFreeBytes = slices.Sorted(maps.Keys(copies)), freeBytes(fs)
+		status.Lanes, status.DiskFreeBytes = slices.Sorted(maps.Keys(copies)), free.bytes()
 		for _, n := range copies {
 			status.Copies += uint32(n)
 		}

@@ -70,8 +70,9 @@ func runRunner(ctx context.Context, o Options, credentials *pki.Credentials, mem
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	serving.Go(func() { r.Run(ctx) })
+	free := &freeSpace{fs: fs}
 	return o.watch(ctx, monitor.Config{Mesh: mesh, Members: members, Probe: func(_ context.Context, status *reprisev1.NodeStatus) []stall.Mark {
-		status.Scripts, status.Offers, status.DiskFreeBytes = uint32(r.Running()), r.Offers(), freeBytes(fs)
+		status.Scripts, status.Offers, status.DiskFreeBytes = uint32(r.Running()), r.Offers(), free.bytes()
 		if since := failingSince.Load(); since != nil && time.Since(*since) >= stall.Limit {
 			monitor.NotReady(status, "no journal node tells it what to run; if the cluster is well, check its way to their API ports")
 		}

@@ -172,7 +172,7 @@ func (c *testCluster) startJournal(id model.NodeID, meshPort, apiPort net.Listen
 	g.ServeHorizon(&horizon.Collector{Archive: must(archive.Open(cmp.Or(c.archive, c.t.TempDir()))), Source: history.Source(), Known: history.Horizon, Look: func(context.Context) {}, Read: context.Context.Err})
 	c.postNotices(g)
 	g.ServeLogins(c.provider)
-	g.MountInternal(history.Handler())
+	g.MountInternal(history.Handler(func() bool { return false }))
 	c.gateways = append(c.gateways, g)
 	served := make(chan error, 1)
 	must(0, credentials.UseAPI(must(c.ca.IssueAPI())))

@@ -32,6 +32,7 @@ type testNode struct {
 	server  *httptest.Server
 	fault   func(ctx context.Context, piece int) error
 	frozen  atomic.Bool
+	hung    atomic.Bool
 	// listedFrom is the entry that the last reader of each lane's checkpoints demanded.
 	listedFrom [2]atomic.Uint64
 }
@@ -71,7 +72,7 @@ func startNodes(t testing.TB) ([]*testNode, *Source) {
 	t.Cleanup(running.Wait)
 	for number := range 3 {
 		n := &testNode{journal: historytest.NewJournal(topology)}
-		_, handler := NewHandler(n)
+		_, handler := NewHandler(n, n.hung.Load)
 		n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if n.frozen.Load() {
 				<-r.Context().Done()

@@ -121,7 +121,7 @@ func (s *Source) replicas(lane model.LaneID) []replica {
 
 func (s *Source) read(ctx context.Context, r replica, request *historypb.ReadRequest, emit Emit) error {
 	if r.url == "" {
-		return s.local.Read(ctx, request, skipping(request.Skip, emit))
+		return readOn(ctx, s.local, request, emit)
 	}
 	return readRemote(ctx, s.client, r.url, s.patience(r, request), request, emit)
 }
@@ -176,9 +176,16 @@ func hopeless(err error) bool {
 
 // round tries each replica of a lane once, until one succeeds. Unless final is
 // set, another round may do better.
-func (s *Source) round(ctx context.Context, lane model.LaneID, try func(replica) error) (final bool, err error) {
+func (s *Source) round(ctx context.Context, request *historypb.ReadRequest, try func(replica) error) (final bool, err error) {
 	var failures []error
-	for _, r := range s.replicas(lane) {
+	fail := func(r replica, err error) {
+		failures = append(failures, err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.failed[r] = time.Now()
+	}
+	for left := s.replicas(model.LaneID(request.Lane)); len(left) > 0; {
+		r := left[0]
 		err := try(r)
 		var own callerError
 		switch {
@@ -189,10 +196,12 @@ func (s *Source) round(ctx context.Context, lane model.LaneID, try func(replica)
 		case ctx.Err() != nil:
 			return true, ctx.Err()
 		}
-		failures = append(failures, err)
-		s.mu.Lock()
-		s.failed[r] = time.Now()
-		s.mu.Unlock()
+		fail(r, err)
+		if left = left[1:]; len(left) > 1 && errors.Is(err, history.ErrNoArchive) {
+			if left = s.scout(ctx, left, request, fail); ctx.Err() != nil {
+				return true, ctx.Err()
+			}
+		}
 	}
 	if len(failures) == 0 {
 		return false, errors.New("no journal node is known to hold it")
@@ -206,9 +215,45 @@ func (s *Source) round(ctx context.Context, lane model.LaneID, try func(replica)
 	return false, errors.Join(failures...)
 }
 
+// scout asks replicas all at once, since each in turn would wait for a silent archive. It returns
+// those that have not failed by the time that one begins its answer, with that one first.
+func (s *Source) scout(ctx context.Context, left []replica, request *historypb.ReadRequest, fail func(replica, error)) []replica {
+	type outcome struct {
+		replica
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, len(left))
+	for _, r := range left {
+		request := proto.CloneOf(request)
+		go func() {
+			began := false
+			err := s.read(ctx, r, request, func([]byte, model.Epoch) error {
+				began = true
+				return context.Canceled
+			})
+			if began {
+				err = nil
+			}
+			outcomes <- outcome{r, err}
+		}()
+	}
+	for len(left) > 0 {
+		o := <-outcomes
+		left = slices.DeleteFunc(left, func(r replica) bool { return r == o.replica })
+		if o.err == nil || ctx.Err() != nil {
+			return slices.Insert(left, 0, o.replica)
+		}
+		fail(o.replica, o.err)
+	}
+	return nil
+}
+
 // persist makes rounds for as long as some replica is merely behind, or sets
 // progressed, and for giveUpAfter beyond that.
-func (s *Source) persist(ctx context.Context, lane model.LaneID, try func(r replica, progressed *bool) error) error {
+func (s *Source) persist(ctx context.Context, request *historypb.ReadRequest, try func(r replica, progressed *bool) error) error {
+	lane := model.LaneID(request.Lane)
 	for hopeAt := time.Now(); ; {
 		if lane != model.ControlLane && int(lane) >= len(s.topology().GetLanes()) {
 			if _, err := s.Head(ctx); err != nil {
@@ -216,7 +261,7 @@ func (s *Source) persist(ctx context.Context, lane model.LaneID, try func(r repl
 			}
 		}
 		var progressed bool
-		final, err := s.round(ctx, lane, func(r replica) error { return try(r, &progressed) })
+		final, err := s.round(ctx, request, func(r replica) error { return try(r, &progressed) })
 		switch {
 		case final:
 			return err
@@ -241,7 +286,7 @@ func (s *Source) stream(ctx context.Context, request *historypb.ReadRequest, fro
 	if request.FromEpoch > request.ThroughEpoch {
 		return nil
 	}
-	return s.persist(ctx, model.LaneID(request.Lane), func(r replica, progressed *bool) error {
+	return s.persist(ctx, request, func(r replica, progressed *bool) error {
 		return s.read(ctx, r, proto.CloneOf(request), func(data []byte, whole model.Epoch) error {
 			*progressed = true
 			if request.Skip += uint64(len(data)); whole > 0 {
@@ -285,7 +330,7 @@ func (s *Source) whole(ctx context.Context, r replica, request *historypb.ReadRe
 
 // ask reads the answer to a request without a range, from whichever replica can give it.
 func (s *Source) ask(ctx context.Context, request *historypb.ReadRequest, into proto.Message) (epoch model.Epoch, err error) {
-	err = s.persist(ctx, model.LaneID(request.Lane), func(r replica, _ *bool) (err error) {
+	err = s.persist(ctx, request, func(r replica, _ *bool) (err error) {
 		epoch, err = s.whole(ctx, r, request, into)
 		return err
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/historypb"
 	"github.com/reprise-grid/reprise/internal/gen/historypb/historypbconnect"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/serving"
 )
@@ -41,6 +42,11 @@ type Node interface {
 	Read(ctx context.Context, request *historypb.ReadRequest, emit Emit) error
 }
 
+// readOn has a node answer. Somebody waits for that, and may have other nodes to ask.
+func readOn(ctx context.Context, node Node, request *historypb.ReadRequest, emit Emit) error {
+	return node.Read(store.Awaited(ctx), request, skipping(request.Skip, emit))
+}
+
 // skipping drops the first bytes of an answer.
 func skipping(skip uint64, emit Emit) Emit {
 	return func(data []byte, epoch model.Epoch) error {
@@ -54,13 +60,17 @@ func skipping(skip uint64, emit Emit) Emit {
 }
 
 // NewHandler serves a node's HistoryService. It checks no credentials: mount it
-// where only operators and journal nodes can reach it.
-func NewHandler(node Node) (path string, handler http.Handler) {
+// where only operators and journal nodes can reach it. While hung reports that
+// the node's disk is so, a read that gets no further sends no sign of life, and its caller passes on.
+func NewHandler(node Node, hung func() bool) (path string, handler http.Handler) {
 	// Inputs hardly compress, and gzip would cost more than all the rest of a read.
-	return historypbconnect.NewHistoryServiceHandler(service{node}, serving.Options(maxRequestBytes))
+	return historypbconnect.NewHistoryServiceHandler(service{node, hung}, serving.Options(maxRequestBytes))
 }
 
-type service struct{ node Node }
+type service struct {
+	node Node
+	hung func() bool
+}
 
 func (s service) Read(ctx context.Context, request *connect.Request[historypb.ReadRequest], stream *connect.ServerStream[historypb.ReadResponse]) error {
 	var (
@@ -75,6 +85,9 @@ func (s service) Read(ctx context.Context, request *connect.Request[historypb.Re
 			return nil
 		}
 		defer heartbeat.Reset(heartbeatEvery)
+		if len(data) == 0 && epoch == 0 && s.hung() {
+			return nil
+		}
 		return stream.Send(&historypb.ReadResponse{Data: data, Epoch: uint64(epoch)})
 	}
 	mu.Lock()
@@ -82,7 +95,7 @@ func (s service) Read(ctx context.Context, request *connect.Request[historypb.Re
 	heartbeat = time.AfterFunc(firstHeartbeat, func() { _ = send(nil, 0) })
 	mu.Unlock()
 
-	err := s.node.Read(ctx, request.Msg, skipping(request.Msg.Skip, send))
+	err := readOn(ctx, s.node, request.Msg, send)
 
 	mu.Lock()
 	defer mu.Unlock()

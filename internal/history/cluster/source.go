@@ -244,7 +244,7 @@ func (s *Source) Sift(ctx context.Context, digests []model.CellDigest, maxBytes 
 		Digests: model.AppendDigests(nil, digests...), MaxBytes: uint32(maxBytes), ProbeField: uint32(probe.Field), ProbeValue: probe.Value,
 	}
 	var answer meshpb.Blocks
-	final, err := s.round(ctx, cell.Lane(), func(r replica) error {
+	final, err := s.round(ctx, request, func(r replica) error {
 		_, err := s.whole(ctx, r, request, &answer)
 		return err
 	})

@@ -183,7 +183,9 @@ func (k *Keeper) Source() *cluster.Source { return k.source }
 
 // Handler returns the HistoryService. It checks no credentials: mount it where
 // only operators and journal nodes can reach it.
-func (k *Keeper) Handler() (path string, handler http.Handler) { return cluster.NewHandler(k) }
+func (k *Keeper) Handler(diskHung func() bool) (path string, handler http.Handler) {
+	return cluster.NewHandler(k, diskHung)
+}
 
 // Close stops the keeper. Call it before closing the journal.
 func (k *Keeper) Close() error {

@@ -21,6 +21,8 @@ const (
 	beat = 250 * time.Millisecond
 	// A probe is late after lateBeats, and its folder is silent after silentBeats.
 	lateBeats, silentBeats = 8, 80
+	// awaitedBeats take the place of silentBeats for a call that is Awaited.
+	awaitedBeats = int(answerWithin / beat)
 	// lingerBeats is how long a caller whose context has ended waits for a folder that answers.
 	lingerBeats = 40
 	// rarestBeats make a quarter of an hour.
@@ -33,6 +35,18 @@ const ProbedKey = "cluster"
 
 // ErrHung marks a call that was left behind, or not made, since its folder is silent.
 var ErrHung = errors.New("the folder does not answer; check its mount and its server")
+
+type awaitedKey struct{}
+
+// Awaited returns a context whose reads give up on a silent folder as soon as on a silent bucket.
+func Awaited(ctx context.Context) context.Context { return context.WithValue(ctx, awaitedKey{}, true) }
+
+func patienceOf(ctx context.Context) int {
+	if ctx.Value(awaitedKey{}) != nil {
+		return awaitedBeats
+	}
+	return silentBeats
+}
 
 // watchdog tells whether a folder answers.
 type watchdog struct {
@@ -50,7 +64,7 @@ func (w *watchdog) waited(probe bool) int {
 	defer w.mu.Unlock()
 	if probe && !w.probing {
 		w.probing = true
-		go w.probe(touch)
+		go w.probe(touch, mountTable)
 	}
 	return w.beats
 }
@@ -61,17 +75,27 @@ func touch(folder string) {
 	_, _ = os.ReadFile(filepath.Join(folder, ProbedKey))
 }
 
-func (w *watchdog) probe(touch func(folder string)) {
+// mountTable asks no mount. It is empty where the system has no such file.
+func mountTable() string {
+	table, _ := os.ReadFile(presentMounts)
+	return string(table)
+}
+
+func (w *watchdog) probe(touch func(folder string), mounts func() string) {
 	answered := make(chan struct{})
 	answer := sync.OnceFunc(func() { close(answered) })
+	triedAt, triedUnder := 0, ""
 	for probing, beats, next := true, 1, 1; probing; beats++ {
-		// A new mount may hide one that never answers. Each try that hangs holds a thread, so they get ever rarer.
+		// A new mount may hide one that never answers. Each try that hangs holds a thread, so under the same mounts each waits twice as long.
 		if beats == next {
 			next += min(max(beats, silentBeats), rarestBeats)
-			go func() {
-				touch(w.folder)
-				answer()
-			}()
+			if table := mounts(); beats >= 2*triedAt || table != triedUnder {
+				triedAt, triedUnder = beats, table
+				go func() {
+					touch(w.folder)
+					answer()
+				}()
+			}
 		}
 		select {
 		case <-answered:
@@ -86,7 +110,7 @@ func (w *watchdog) probe(touch func(folder string)) {
 
 // ask makes a call, which must share nothing that its caller changes afterwards.
 func ask[T any](ctx context.Context, w *watchdog, call func() (T, error)) (T, error) {
-	return askWithin(ctx, w, silentBeats, call)
+	return askWithin(ctx, w, patienceOf(ctx), call)
 }
 
 // askWithin gives up once the probe has waited for so many beats.
@@ -123,7 +147,7 @@ func askWithin[T any](ctx context.Context, w *watchdog, patience int, call func(
 
 // try is ask for a call without a result.
 func (w *watchdog) try(ctx context.Context, call func() error) error {
-	return w.within(ctx, silentBeats, call)
+	return w.within(ctx, patienceOf(ctx), call)
 }
 
 // do sees a step of a write through for as long as its context lasts. A server that takes one request at a time is silent while it works, and would never finish a write that was begun again.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,12 +56,45 @@ func TestAFolderAnswersAgainThoughItsFirstProbeNeverReturns(t *testing.T) {
 			if time.Now().Before(remounted) {
 				<-t.Context().Done()
 			}
-		})
+		}, mountTable)
 		for _, want := range []error{ErrHung, nil} {
 			time.Sleep(25 * time.Second)
 			if err := w.try(t.Context(), func() error { return nil }); !errors.Is(err, want) {
 				t.Errorf("got %v, want %v", err, want)
 			}
+		}
+	})
+}
+
+func TestAFolderThatHangsForADayHoldsFewThreadsAndIsFoundWhenRemounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, remounted := &watchdog{probing: true}, time.Now().Add(24*time.Hour)
+		var held atomic.Int64
+		go w.probe(func(string) {
+			if time.Now().Before(remounted) {
+				held.Add(1)
+				<-t.Context().Done()
+			}
+		}, func() string { return fmt.Sprint(time.Now().Before(remounted)) })
+		time.Sleep(24*time.Hour + (rarestBeats+1)*beat)
+		if err := w.try(t.Context(), func() error { return nil }); err != nil || held.Load() > 16 {
+			t.Errorf("%d threads are held, and a call gives %v", held.Load(), err)
+		}
+	})
+}
+
+func TestAnAwaitedReadGivesUpOnAFolderAsSoonAsOnABucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, back, began := &watchdog{probing: true}, make(chan struct{}), time.Now()
+		defer time.Sleep(beat)
+		defer close(back)
+		go w.probe(func(string) { <-back }, mountTable)
+		err := w.try(Awaited(t.Context()), func() error {
+			<-back
+			return nil
+		})
+		if took := time.Since(began); !errors.Is(err, ErrHung) || took > answerWithin+beat {
+			t.Errorf("got %v after %v", err, took)
 		}
 	})
 }

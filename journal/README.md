@@ -45,6 +45,7 @@ from, and *early trials* are the measurements behind it.
 | [census](census.md) | Which reports a starting replica may count together, and the model of its guard |
 | [lost-machines](lost-machines.md) | Starting again, and changing members, when a machine is gone for good |
 | [saved-before-serving](saved-before-serving.md) | Waiting wherever an old disk could hide a commit, and what that costs |
+| [swaps](swaps.md) | A replica and its successor change places by joint consensus |
 | [repair](repair.md) | Replacing a silent journal node, leases to stop, and the model of replacements |
 | [even-lanes](even-lanes.md) | Starting four or six replicas without one, and the designs that the model refuted |
 | [recovery](recovery.md) | One decision for all lanes after a lost majority |

@@ -62,7 +62,7 @@ A second model has [disks from before several changes](repair.md#nodes-that-retu
 ## The rules of a start
 
 A replica cannot tell that its disk is old. So after every start it ignores elections until enough peers have reported their logs. It then votes only in later terms, and only for a log
-as good as the best reported, and it campaigns once its own is that good. A voter that does not answer in 300 ms is asked through the other replicas. It asks all over again whenever it learns of a restart, a loss, an absence or new members. While a replica is being
+as good as the best reported, and it campaigns once its own is that good. A voter that does not answer in 300 ms is asked through the other replicas. It asks all over again whenever it learns of a restart, a loss, an absence or new members, and when [all who have the best log fall silent](bugs/the-best-log-died-after-its-report.md). While a replica is being
 promoted or removed, the table applies to both the old voters and the new.
 
 | Situation | Needed |

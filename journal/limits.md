@@ -136,7 +136,7 @@ If no file of theirs names the newcomers, the runs are the same. The first must 
 
 ## Spares that are down
 
-**An open bug.** After a power cut, a lane waits even for a spare journal node that stays down. This is a trade-off: the cluster could remove a spare that has long been dead.
+**An open bug.** After a power cut, a lane waits even for a spare journal node that stays down. This is a trade-off. The cluster removes a spare by itself only once that has been dead for a week.
 
 Three replicas and three workers run beside a spare, drained or not. In one run all stop, and all but the spare start again. In the other, only replica 3 and the workers stop then, while replicas 1 and 2 are copied.
 The lane grows to five, onto the spare and a new node. After a power cut the copies start, with replica 3 and the workers. The same nodes have the same disks in both runs, so the first waits or the second forks.

@@ -17,7 +17,7 @@ That leader adds a learner, promotes it once it has caught up, and then removes 
 | Whose clock? | Each control replica counts its own rounds while the lane has a leader | A time in the journal costs two topologies for every blink. Only the leader's count would begin again at each election. A wall clock would take the counter's own pause for silence. |
 | What is "much is down"? | Two or more nodes with replicas, and a third or more of all, are silent | A half would copy a whole zone of three onto the two that carry its load. One silent node is always replaced, or a small cluster would never heal. |
 | May a repair crowd a zone? | Yes, if no other spare is left. The lanes are spread again when a silent node returns. | To wait leaves a dead replica, which is worse in every failure. To spread at all times would undo an operator's `cluster replicas`. |
-| Is the node removed? | No | A partition of five minutes would cost a name and keys for good, and need `ca.key` to mend. |
+| Is the node removed? | Only after a week, and not if an operator drained it | At once: a partition of five minutes would cost a name and keys for good, and need `ca.key` to mend. Never: [every later power cut needs an operator](bugs/a-long-dead-spare-held-up-every-start.md). |
 
 The same loop finishes a drain whose command was interrupted, and the removals that a recovery gave up, which had a loop of their own. So a drain's successor is now saved in the topology.
 A silent spare is drained too. Like a replaced node, it holds up a [start after a power cut](census.md#the-rules-of-a-start) until it is removed, and `reprise cluster` says so.
@@ -50,7 +50,7 @@ The model takes each census to be of one moment, and leaves out absences; [the g
 
 ## Limits
 
-- A node that answers but cannot serve, as with a full disk or a crash every few seconds, is not silent, and is not replaced.
+- A node that answers but [cannot serve](bugs/repair-ignored-a-node-that-ailed.md) loses its replicas too, unless it runs well for a minute between its troubles.
 - Replicas do not move back to a node that returns, unless a zone is crowded. `cluster balance` does that.
 - The dead replica's [absence](lost-machines.md#absences) must end before its successor is promoted. A power cut between that and its removal, normally under a second, needs `cluster lost`.
 - A restart of all control replicas begins the wait again.

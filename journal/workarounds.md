@@ -58,7 +58,7 @@ The rest only delay or refuse work.
 |---|---|
 | After a power cut or a stop of all nodes, a lane [waits for an operator](limits.md#a-machine-that-never-returns) if any journal node stays down, [even a spare](limits.md#spares-that-are-down). | Start that node. If its disk is gone, run `reprise cluster lost NAME`. |
 | In a large cluster, a lane [also waits](saved-before-serving.md#limits) if one replica and half of the few workers that keep notes on the lane fail just as another replica returns. | Start the failed nodes, or run the command that `reprise cluster` names. |
-| A lane of three or five replicas [stops](zones.md#limits) if a zone is lost just as a replica moves within that zone. | Bring back the old or the new replica. |
+| Before `cluster finalize`, a lane of three or five replicas [stops](zones.md#limits) if a zone is lost just as a replica moves within that zone. | Bring back the old or the new replica. |
 | If two of a part's workers are cut off together with their lane's leader, both [go back to a checkpoint](fence.md#limits). That takes a cut of over 3 s, or 1 s in a lightly used lane. Messages were delayed by 5 to 12 s. | Keep workers in separate zones. |
 | While one lane is down, jobs in other lanes stop once they have sent 64 MiB to each other (`TestCrossingsThatTheirOwnLaneHasStampedHoldNobodyBack`), or if they wait for memory that one of its jobs holds (`TestACellOfALaneThatIsDownGivesUpItsMemory`). While they send to each other, the archive grows with the square of the time (`TestNorDoesAnArchivedOneWhoseLaneSendsCrossings`). | Bring the lane back. |
 | A disk that fills up between one checkpoint and the next may be unable to free space by itself. | [Make room on it](../docs/recovery.md#a-full-disk). |

@@ -71,7 +71,7 @@ So that node could never be handed a lead again, by `balance` either. Only the c
 
 ## Limits
 
-- A lane changes one voter at a time. While a replica moves within its zone, both vote for a moment, and losing that zone just then stops a lane of three or five until one of them returns.
+- Until semantics 7 is in force, a replica that moves and its successor both vote for a moment. Losing their zone just then stops a lane of three or five. From then on they [swap](swaps.md).
 - If the preferred leader is down, the election takes any replica, even if another is in its zone. The winner [hands over](who-leads.md) to that one after 2.5 s.
 - Copies, feeds and couriers ignore the distance between zones.
 - Losing a zone that is larger than the third may leave the workers short of memory, as losing one of two does.
@@ -88,6 +88,6 @@ Reading and [the soak](soak.md) found these. Each fix has a unit test.
 | A restore forgot `cluster zone`. | It keeps the zones under the same authority and addresses. |
 
 A founder whose file put a journal node in another zone stopped, and named both layouts. `init` accepted zones named `a.b`, `Ünï`, `1` and `true`, and refused an empty name, a space and a leading dash.
-The moment in which a replica and its successor both vote remains, as only joint consensus would end it. Six kills of a zone during a drain did not hit it.
+Six kills of a zone during a drain did not hit the moment in which a replica and its successor both voted.
 
 `TestAudit` and the web page's test of a dead worker only gained steps, so both are as strict as before. `TestAudit` has one journal node and one worker in each zone, so its layout is unchanged.

@@ -41,10 +41,14 @@ func (o *Options) tend(ctx context.Context, api *gateway.Gateway, mesh *live.Nod
 			sealed, _ := monitor.Ask[*meshpb.Sealed](ctx, mesh, actor.LanePort(model.ControlLane), new(meshpb.GetSealed))
 			tender.NeededLanes = int(sealed.GetNeededLanes())
 		}
-		if tender.Watch(topology, heard.All, tendEvery); leads && tender.HasWork(topology) {
+		watch := func(passed time.Duration) {
+			tender.Watch(topology, heard.All, passed)
+			tender.Examine(topology, heard.Vitals, passed)
+		}
+		if watch(tendEvery); leads && tender.HasWork(topology) {
 			began := time.Now()
 			api.Tend(ctx, &tender)
-			tender.Watch(topology, heard.All, min(time.Since(began), 2*tendEvery)) // A survey waits for the silent.
+			watch(min(time.Since(began), 2*tendEvery)) // A survey waits for the silent.
 		}
 	}
 }

@@ -14,7 +14,7 @@ A plain time limit on calls was not used: a slow but sound store may need minute
 
 **Cost.** A goroutine for each call, and one more copy of each uploaded frame. A folder's requests are now held to the limits of a bucket's (a minute, or 15 for a segment) plus 10 s.
 
-**Limits.** The first read of a hung folder fails after 20 s, where a silent bucket takes 5 s. A probe that never returns, as when a new mount hides one that still hangs, is repeated ever more rarely, down to every 15 minutes, and each holds a thread. It was tried on FUSE and on a FIFO, not on NFS.
+**Limits.** A client's read [gives up sooner](a-silent-archive-was-awaited-once-for-each-replica.md), after 5 s. A probe that never returns holds a thread, so each repeat waits twice as long as the last. Once the mounts have changed, as when a new one hides one that still hangs, the next comes within 15 minutes. It was tried on FUSE and on a FIFO, not on NFS.
 
 **Tests.** `TestAnArchiveThatHangsIsReportedAndHoldsUpNoNode`, `TestAnEmptyNodeFoundsNoClusterBesideAnArchiveThatHangs`, `TestAFolderThatHangsIsDownAndNotEmpty`, `TestALongCallToAFolderThatAnswersSucceeds`, `TestAFolderAnswersAgainThoughItsFirstProbeNeverReturns`.
 

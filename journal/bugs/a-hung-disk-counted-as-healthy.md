@@ -8,6 +8,6 @@
 
 **Fix.** A leader calls a replica unhealthy once a write has waited there for 3 s. A journal node whose disk finishes no write for 5 s is not ready, and is given no replicas.
 
-**Tests.** `hung_test.go` in `internal/journal/replica`, and `TestRepairTakesNoSpareWhoseDiskIsStuck`. The node's readiness has none.
+**Tests.** `hung_test.go` in `internal/journal/replica`, and `TestRepairTakesNoSpareWhoseDiskIsStuck`. `pulse_test.go` in `internal/node` has the node's own verdict.
 
-**Cost and limit.** A node whose log does not grow, such as a spare, writes the file `pulse` each second. Calls at a node with a hung disk can still hang.
+**Cost and limit.** A node whose log does not grow, such as a spare, writes the file `pulse` each second. Calls at such a node [move to another](a-hung-disk-held-its-callers.md).

@@ -9,7 +9,6 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
-	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/zones"
 )
 
@@ -31,8 +30,7 @@ func (p *plan) loads() (replicas, leads map[uint32]int) {
 // candidates lists the journal nodes that could take a replica.
 func (p *plan) candidates() (ids []uint32) {
 	for _, node := range p.next.Nodes {
-		free := p.node(node.Id).GetDiskFreeBytes() // 0 if it is unknown
-		if p.node(node.Id).GetUp() && !p.node(node.Id).DiskStuck && (free == 0 || free >= wal.DefaultReserveBytes) && !slices.Contains(p.next.Drained, node.Id) && !p.leased(node.Id) {
+		if p.node(node.Id).GetUp() && fitDisk(p.node(node.Id)) && !slices.Contains(p.ailing, node.Id) && !slices.Contains(p.next.Drained, node.Id) && !p.leased(node.Id) {
 			ids = append(ids, node.Id)
 		}
 	}

@@ -24,6 +24,8 @@ type plan struct {
 	pending string
 	// acceptsLoss lets a node go that is down with the only copies of files.
 	acceptsLoss bool
+	// ailing are the journal nodes that a Tender gives no replicas.
+	ailing []uint32
 }
 
 // Step returns the topology to save next. If there is none, pending says what

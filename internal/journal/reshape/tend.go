@@ -17,8 +17,13 @@ import (
 // DefaultReplaceAfter outlasts a machine's reboot.
 const DefaultReplaceAfter = 5 * time.Minute
 
-// Tender decides what a cluster does to its topology without an operator. It drains journal nodes that stay silent, resumes those
-// that return, finishes every drain, ends stop leases, and adds lanes. Each control replica keeps one, so that a new leader need not begin to wait again.
+// removeAfter this long a silence, a node that was drained for it is removed, since every start after a power cut would wait for it.
+// That costs its name and keys, so it outlasts the repair of a machine.
+const removeAfter = 7 * 24 * time.Hour
+
+// Tender decides what a cluster does to its topology without an operator. It drains journal nodes that stay silent, resumes those that
+// return, removes those that do not, relieves those that ail, finishes every drain, ends stop leases, and adds lanes.
+// Each control replica keeps one, so that a new leader need not begin to wait again.
 type Tender struct {
 	// ReplaceAfter is how long a journal node is silent before its replicas move.
 	ReplaceAfter time.Duration
@@ -26,6 +31,7 @@ type Tender struct {
 	NeededLanes int
 
 	silentFor map[uint32]time.Duration
+	ailments  map[uint32]ailment
 }
 
 // Watch notes that some time has passed in which only those journal nodes were heard.
@@ -43,6 +49,10 @@ func (t *Tender) overdue(topology *journalpb.Topology, id uint32) bool {
 	return t.silentFor[id] >= t.ReplaceAfter && !slices.Contains(topology.Drained, id)
 }
 
+func (t *Tender) forgotten(topology *journalpb.Topology, id uint32) bool {
+	return t.silentFor[id] >= max(removeAfter, t.ReplaceAfter) && slices.Contains(topology.Silent, id) && slices.Contains(topology.Drained, id) && !replicates(topology, id)
+}
+
 // lacksLanes waits for the end of an upgrade, since a lane cannot be taken back.
 func (t *Tender) lacksLanes(topology *journalpb.Topology) bool {
 	return t.NeededLanes >= len(topology.Lanes) && rules.InForce(topology).GrowsByLoad()
@@ -51,7 +61,8 @@ func (t *Tender) lacksLanes(topology *journalpb.Topology) bool {
 // HasWork reports whether Step may find any. A cluster that is well, or fully repaired, is not surveyed.
 func (t *Tender) HasWork(topology *journalpb.Topology) bool {
 	return len(topology.StopLeases)+len(topology.Unwanted) > 0 || t.lacksLanes(topology) || slices.ContainsFunc(topology.Nodes, func(n *journalpb.JournalNode) bool {
-		return t.overdue(topology, n.Id) || (n.OwesFiles || slices.Contains(topology.Silent, n.Id)) && t.silentFor[n.Id] == 0 ||
+		return t.overdue(topology, n.Id) || t.failing(topology, n.Id) || t.forgotten(topology, n.Id) ||
+			(n.OwesFiles || slices.Contains(topology.Silent, n.Id) && (!t.ails(n.Id) || slices.Contains(topology.Drained, n.Id))) && t.silentFor[n.Id] == 0 ||
 			slices.Contains(topology.Drained, n.Id) && replicates(topology, n.Id)
 	})
 }
@@ -62,6 +73,11 @@ func (t *Tender) Step(current *journalpb.Topology, status *reprisev1.GetClusterR
 		return next, "removing a journal node again, after a recovery gave its removal up"
 	}
 	p := &plan{next: proto.CloneOf(current), status: status}
+	for _, node := range current.Nodes {
+		if t.ails(node.Id) {
+			p.ailing = append(p.ailing, node.Id)
+		}
+	}
 	if reason = t.step(p, now); reason == "" {
 		return nil, ""
 	}
@@ -86,10 +102,17 @@ func (t *Tender) step(p *plan, now model.Time) string {
 		switch {
 		case drained && (repairing || !silent) && p.movesOff(node.Id):
 			return "moving replicas off " + name(node.Id) + ", which is drained"
+		case repairing && t.forgotten(p.next, node.Id) && p.silent(node.Id) && !p.leased(node.Id) && p.removes(node.Id):
+			return "removing " + name(node.Id) + ", which has been silent for a week"
 		case !repairing || !t.overdue(p.next, node.Id) || !p.silent(node.Id) || p.leased(node.Id):
 		case !replicates(p.next, node.Id) || p.movesOff(node.Id):
 			p.next.Drained, p.next.Silent = append(p.next.Drained, node.Id), append(without(p.next.Silent, node.Id), node.Id)
 			return fmt.Sprintf("draining %s, which has been silent for %v", name(node.Id), t.ReplaceAfter)
+		}
+	}
+	if repairing {
+		if id := t.relieve(p); id != 0 {
+			return fmt.Sprintf("moving replicas off %s, whose disk has been full or stuck, or which has kept restarting, for %v", name(id), t.ReplaceAfter)
 		}
 	}
 	if repairing && p.spreadAgain() {
@@ -136,6 +159,17 @@ func (p *plan) movesOff(id uint32) bool {
 	return replicates(p.next, id) && p.changes(func() { _ = p.drainJournal(id) }) // Notes names the lanes that have no spare.
 }
 
+// removes takes a drained node out as an operator would, unless anything is awaited for that.
+func (p *plan) removes(id uint32) bool {
+	trial := &plan{next: proto.CloneOf(p.next), status: p.status}
+	trial.next.Silent = without(trial.next.Silent, id)
+	if trial.remove(name(id)) != nil || trial.journal(id) != nil {
+		return false
+	}
+	p.next = trial.next
+	return true
+}
+
 // silent reports whether a journal node answers neither the survey nor any lane's leader.
 func (p *plan) silent(id uint32) bool {
 	return !p.node(id).GetUp() && !slices.ContainsFunc(p.status.Lanes, func(lane *reprisev1.LaneStatus) bool { return findReplica(lane, name(id)).GetHealthy() })
@@ -147,18 +181,26 @@ func (p *plan) holdsBack(now model.Time) string {
 	if int64(now) < p.next.RepairPausedUntil {
 		return "repair is paused"
 	}
-	serving, silent, replicas := 0, 0, 0
+	if many := p.manyAre(p.silent); many != "" {
+		return many + " journal nodes are silent at once; start them, or `reprise cluster drain` those that are gone"
+	}
+	return ""
+}
+
+// manyAre says "3 of 9" if the nodes that pass a test are a third of those that serve, and several have replicas. Otherwise it returns "".
+func (p *plan) manyAre(test func(uint32) bool) string {
+	serving, struck, replicas := 0, 0, 0
 	for _, node := range p.next.Nodes {
 		if holds := replicates(p.next, node.Id); holds || !slices.Contains(p.next.Drained, node.Id) {
-			if serving++; p.silent(node.Id) {
-				if silent++; holds {
+			if serving++; test(node.Id) {
+				if struck++; holds {
 					replicas++
 				}
 			}
 		}
 	}
-	if replicas > 1 && 3*silent >= serving {
-		return fmt.Sprintf("%d of %d journal nodes are silent at once; start them, or `reprise cluster drain` those that are gone", silent, serving)
+	if replicas > 1 && 3*struck >= serving {
+		return fmt.Sprintf("%d of %d", struck, serving)
 	}
 	return ""
 }
@@ -180,7 +222,7 @@ func (p *plan) undrain(id uint32) {
 
 // spreadAgain undoes the crowding of a zone that a repair had to accept while a node was away. It reports whether it changed anything.
 func (p *plan) spreadAgain() bool {
-	returned := func(id uint32) bool { return p.node(id).GetUp() }
+	returned := func(id uint32) bool { return p.node(id).GetUp() && !slices.Contains(p.ailing, id) }
 	if !slices.ContainsFunc(p.next.Silent, returned) || !p.awaitAllSettled() {
 		return false
 	}
@@ -214,12 +256,12 @@ func Notes(topology *journalpb.Topology, status *reprisev1.GetClusterResponse, n
 			if err := p.drainJournal(node.Id); err != nil && why == "" {
 				why = err.Error()
 			}
-		case slices.Contains(topology.Silent, node.Id):
+		case slices.Contains(topology.Silent, node.Id) && slices.Contains(topology.Drained, node.Id):
 			replaced = append(replaced, name(node.Id))
 		}
 	}
 	if len(replaced) > 0 {
-		notes = append(notes, fmt.Sprintf("the cluster has drained %s for silence, and takes back any that returns; `reprise cluster remove` those that are gone for good", strings.Join(replaced, ", ")))
+		notes = append(notes, fmt.Sprintf("the cluster has drained %s for silence, and takes back any that returns within a week; `reprise cluster remove` those that are gone for good", strings.Join(replaced, ", ")))
 	}
 	if len(stopped) > 0 {
 		notes = append(notes, fmt.Sprintf("after a power cut, lanes would wait for %s, though drained; keep drained journal nodes running, or `reprise cluster remove` them", strings.Join(stopped, ", ")))

@@ -76,6 +76,11 @@ func (c *tended) pass(d time.Duration) {
 			}
 		}
 		c.now += model.Time(round)
+		reports := map[model.NodeID]*reprisev1.NodeStatus{}
+		for _, id := range heard {
+			reports[id] = findNode(c.survey(), id.String())
+		}
+		c.Examine(c.topology, reports, round)
 		if c.Watch(c.topology, heard, round); c.HasWork(c.topology) {
 			wanted, _ := c.Step(c.topology, c.survey(), c.now)
 			c.save(wanted)

@@ -36,6 +36,7 @@ type exchange struct {
 
 type heard struct {
 	status *reprisev1.NodeStatus // nil for a journal node, which is asked directly
+	vitals *reprisev1.NodeStatus // what repair needs of a journal node's
 	at     time.Duration
 }
 
@@ -49,7 +50,11 @@ type getHeard struct{}
 type WhoReports struct{}
 
 // Reporting is the answer.
-type Reporting struct{ All []model.NodeID }
+type Reporting struct {
+	All []model.NodeID
+	// Vitals have each one's run, and the state of its disk.
+	Vitals map[model.NodeID]*reprisev1.NodeStatus
+}
 
 // ping asks the actor to answer with the same.
 type ping struct{}
@@ -155,7 +160,7 @@ func (e *exchange) note(from actor.Addr, status *reprisev1.NodeStatus) {
 	case standsBy:
 		return // The grid's host lists those.
 	case from.Node.Role() == model.Journal:
-		e.heard[from.Node] = heard{at: e.env.Uptime()}
+		e.heard[from.Node] = heard{at: e.env.Uptime(), vitals: &reprisev1.NodeStatus{Run: status.Run, DiskStuck: status.DiskStuck, DiskFreeBytes: status.DiskFreeBytes}}
 	case proto.Size(status) <= maxStatusBytes:
 		e.heard[from.Node] = heard{status: status, at: e.env.Uptime()}
 	default:
@@ -189,9 +194,10 @@ func (e *exchange) noted(m *meshpb.StatusNoted) {
 }
 
 func (e *exchange) reporting() (journals Reporting) {
+	journals.Vitals = map[model.NodeID]*reprisev1.NodeStatus{}
 	for id, h := range e.heard {
 		if h.status == nil && e.env.Uptime()-h.at < reportEvery*3/2 {
-			journals.All = append(journals.All, id)
+			journals.All, journals.Vitals[id] = append(journals.All, id), h.vitals
 		}
 	}
 	return journals

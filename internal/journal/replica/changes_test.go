@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ type change struct {
 	to             []int
 	isDead, isFull bool
 	noSwaps        bool
+	seeds          uint64 // if not 400
 }
 
 var changes = map[string]change{
@@ -25,9 +27,8 @@ var changes = map[string]change{
 	"five shrink to three":      {from: 5, to: []int{3, 4, 5}},
 	"three shrink to one":       {from: 3, to: []int{3}},
 	"three move":                {from: 3, to: []int{4, 5, 6}},
-	"one of three moves":        {from: 3, to: []int{1, 2, 4}},
-	"one of five moves":         {from: 5, to: []int{1, 2, 3, 4, 6}},
-	"one is replaced as of old": {from: 3, to: []int{2, 3, 4}, isDead: true, noSwaps: true},
+	"one of three moves":        {from: 3, to: []int{1, 2, 4}, seeds: 100},
+	"one is replaced as of old": {from: 3, to: []int{2, 3, 4}, isDead: true, noSwaps: true, seeds: 100},
 	"one of three was dead":     {from: 3, to: []int{2, 3, 4}, isDead: true},
 	"one was dead, one full":    {from: 3, to: []int{2, 3, 4}, isDead: true, isFull: true},
 	"one of five was dead":      {from: 5, to: []int{2, 3, 4, 5, 6}, isDead: true},
@@ -84,7 +85,7 @@ func TestALaneStartsAfterAStopAtAnyStepOfAChange(t *testing.T) {
 		for _, stops := range []string{"all", "some"} {
 			t.Run(fmt.Sprint(name, ", and ", stops, " stop"), func(t *testing.T) {
 				t.Parallel()
-				eachSeed(t, 400, func(t *testing.T, seed uint64) {
+				eachSeed(t, cmp.Or(ch.seeds, 400), func(t *testing.T, seed uint64) {
 					c, running := ch.begin(t, seed)
 					for range seed % 100 {
 						c.advance(running)

@@ -27,12 +27,18 @@ func TestALaneOutlivesAZoneWithinWhichAReplicaMoves(t *testing.T) {
 
 func TestALaneOutlivesAnyZoneAtAnyStepOfAMove(t *testing.T) {
 	t.Parallel()
-	for move, zones := range map[string][][]int{"one of three moves": {{1}, {2}, {3, 4}}, "one of five moves": {{1, 2}, {3}, {4, 5, 6}}} {
-		for _, zone := range zones {
-			t.Run(fmt.Sprint(move, ", and ", zone, " die"), func(t *testing.T) {
+	for _, move := range []struct {
+		change
+		zones [][]int
+	}{
+		{change{from: 3, to: []int{1, 2, 4}}, [][]int{{1}, {2}, {3, 4}}},
+		{change{from: 5, to: []int{1, 2, 3, 4, 6}}, [][]int{{1, 2}, {3}, {4, 5, 6}}},
+	} {
+		for _, zone := range move.zones {
+			t.Run(fmt.Sprint("to ", move.to, ", and ", zone, " die"), func(t *testing.T) {
 				t.Parallel()
 				eachSeed(t, 60, func(t *testing.T, seed uint64) {
-					c, running := changes[move].begin(t, seed)
+					c, running := move.begin(t, seed)
 					for range seed {
 						c.advance(running)
 					}

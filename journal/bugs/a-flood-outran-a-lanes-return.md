@@ -34,7 +34,7 @@ Sixteen such jobs on two cores, with three journal nodes, after all workers were
 **That was not enough.** Sixteen such jobs kept up on two of three cores, and after an outage of 30 s the hashes still lost 37 epochs a second. [One attempt](../experiments/ceilings-for-floods.patch) gave a part that loses ground
 half the pace that it had kept, and priced crossings as a surge under low ceilings. The new price raised the fuel by which the next ceiling was measured, and the lag grew nearly as fast.
 
-**Second fix.** A part that does not catch up gets [a brake](../brakes.md), even while its lane is down. The same jobs were then 17 epochs behind, 10 s after the lane's return. That is one run each. It waits for semantics 7.
+**Second fix.** A part that does not catch up gets [a brake](../brakes.md), even while its lane is down. The same jobs were then 17 epochs behind, 10 s after the lane's return. After an outage of 200 s they were as close at the first look, where they had still been 10,400 behind after two minutes. That is one run each. It waits for semantics 7.
 
 **Tests.** `TestAGateThatIsShortOfRoomKeepsItsLaneBusy`, `TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed`, `TestInputsThatWaitedOnTheDiskChangeNothing` and `TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp`;
 `brake_test.go` in `internal/core/cell`, and `brakes_test.go` in the simulator.

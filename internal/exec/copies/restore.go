@@ -179,7 +179,7 @@ func (f *Subscriber) gotPiece(from model.NodeID, m *meshpb.GotPiece) {
 
 func (f *Subscriber) found(from actor.Addr, m *meshpb.FoundCheckpoint) {
 	store := actor.Addr{Node: from.Node, Port: actor.PacksPort(f.lane)}
-	if m.Session != f.session || f.Restored() || f.restore.ref != nil {
+	if m.Session != f.session || f.Restored() || f.restore.ref != nil || !packs.InBounds(m.Checkpoint.GetLayout()) {
 		return
 	}
 	if f.Coming && f.env.Uptime() < f.beganAt+comingWithin {

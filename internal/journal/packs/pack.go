@@ -120,11 +120,17 @@ func WellFormed(c *journalpb.Chunk) bool {
 	if l == nil {
 		return true
 	}
-	ok := c.Total == 1 && len(c.Data) == 0 && len(l.Ranges)%3 == 0
+	ok := c.Total == 1 && len(c.Data) == 0
 	for _, p := range l.Packs {
 		ok = ok && plausible(p) && p.Shard == c.Shard && (p.Epoch == c.Epoch || p.Epoch <= l.BaseEpoch)
 	}
-	for r := l.Ranges; ok && len(r) > 0; r = r[3:] {
+	return ok && InBounds(l)
+}
+
+// InBounds reports whether the ranges of a layout, which may be nil, lie within its packs.
+func InBounds(l *journalpb.Layout) bool {
+	ok := len(l.GetRanges())%3 == 0
+	for r := l.GetRanges(); ok && len(r) > 0; r = r[3:] {
 		ok = int(r[0]) < len(l.Packs) && within(l.Packs[r[0]], r[1], r[2])
 	}
 	return ok

@@ -292,3 +292,14 @@ func TestALeaderWhoseCrossingsAreRefusedGoesOn(t *testing.T) {
 		t.Errorf("%d are saved, and %d bytes wait", w.logged, w.producer.Buffered())
 	}
 }
+
+func TestATopologyThatLeadsNowhereIsIgnored(t *testing.T) {
+	w := newWorld(1)
+	nodeless, unreplicated := topology(2, 1), topology(2, 1)
+	nodeless.Nodes, unreplicated.Lanes = nil, append(unreplicated.Lanes, new(journalpb.LaneConfig))
+	for _, wrong := range []*journalpb.Topology{nodeless, unreplicated} {
+		if w.producer.Receive(actor.Addr{Node: journal(1)}, wrong); w.producer.Topology() == wrong {
+			t.Errorf("it has adopted %v", wrong)
+		}
+	}
+}

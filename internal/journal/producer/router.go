@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
@@ -138,7 +139,7 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 		}
 		return m.owner == r
 	case *journalpb.Topology:
-		if m.Version > r.topology.Version {
+		if m.Version > r.topology.Version && Routable(m) {
 			r.adopt(m)
 		}
 		return true
@@ -165,6 +166,11 @@ func (r *Router) Receive(from actor.Addr, msg any) bool {
 		}
 	}
 	return false
+}
+
+// Routable reports whether a topology has nodes, and replicas for each lane. Only a faulty peer sends one that does not.
+func Routable(t *journalpb.Topology) bool {
+	return len(t.Nodes) > 0 && len(t.Lanes) > 0 && !slices.ContainsFunc(t.Lanes, func(l *journalpb.LaneConfig) bool { return len(l.GetReplicas()) == 0 })
 }
 
 func (r *Router) routeOf(from actor.Addr) *route {

@@ -16,6 +16,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/journal/lane/ledger"
 	"github.com/reprise-grid/reprise/internal/journal/lane/logbook"
 	"github.com/reprise-grid/reprise/internal/journal/leads"
+	"github.com/reprise-grid/reprise/internal/journal/producer"
 	"github.com/reprise-grid/reprise/internal/journal/replies"
 	"github.com/reprise-grid/reprise/internal/journal/wal"
 	"github.com/reprise-grid/reprise/internal/journal/witness"
@@ -80,7 +81,7 @@ func (s *supervisor) Receive(from actor.Addr, msg any) {
 	case *meshpb.GetTopology:
 		s.env.Send(from, s.Topology())
 	case *journalpb.Topology:
-		if from.Node.Role() == model.Journal && m.Version > s.Topology().Version {
+		if from.Node.Role() == model.Journal && m.Version > s.Topology().Version && startable(m) {
 			if s.adopt(m); from.Node == s.cfg.ID {
 				s.spread(m)
 			}
@@ -124,6 +125,12 @@ func (s *supervisor) Flush() { s.relay.Flush() }
 
 // Brief implements actor.Brief.
 func (*supervisor) Brief() bool { return true }
+
+// startable keeps a faulty peer's topology off the disk, where it would stop every later start too.
+func startable(t *journalpb.Topology) bool {
+	unfounded := func(l *journalpb.LaneConfig) bool { return len(l.Founders) == 0 || slices.Contains(l.Founders, 0) }
+	return producer.Routable(t) && !slices.ContainsFunc(t.Lanes, unfounded)
+}
 
 // adopt starts the lanes that are new to this node. One that is moving away
 // keeps running, since it may be needed until its successor has caught up.

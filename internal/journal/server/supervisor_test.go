@@ -22,7 +22,8 @@ func TestATopologyCountsAsSavedOnceTheDiskHasTakenIt(t *testing.T) {
 	n := open()
 	s := n.Start(actortest.NewEnv(self))
 	files.SetCapacity(1)
-	s.Receive(self, &journalpb.Topology{Version: 2, Nodes: []*journalpb.JournalNode{{Id: uint32(self.Node)}}})
+	other := []uint32{uint32(self.Node + 1)}
+	s.Receive(self, &journalpb.Topology{Version: 2, Nodes: []*journalpb.JournalNode{{Id: uint32(self.Node)}}, Lanes: []*journalpb.LaneConfig{{Replicas: other, Founders: other}}})
 	if n.Topology().Version != 2 || n.SavedVersion() != 0 {
 		t.Errorf("on a full disk, it knows version %d, and claims to have saved %d", n.Topology().Version, n.SavedVersion())
 	}

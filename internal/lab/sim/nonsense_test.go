@@ -81,9 +81,10 @@ func spoilers(path string, m protoreflect.Message) (all []spoiler) {
 	return all
 }
 
-// ofConsensus reports whether a field is Raft's own. A lane rests on those, so nothing could make a wrong one harmless.
+// ofConsensus reports whether a field is Raft's own, or a replica's term. A lane rests on those, so nothing could make a wrong one harmless.
 func ofConsensus(name string) bool {
-	return strings.Contains(name, "ReplicaMessage.raft") || strings.Contains(name, "Onward.append")
+	return strings.Contains(name, "ReplicaMessage.raft") || strings.Contains(name, "Onward.append") ||
+		strings.Contains(name, "ReplicaMessage.") && strings.Contains(name, "term,")
 }
 
 // tellNonsense spoils a dozen messages of a run, each in a way that has not been tried. In odd seeds the sound message follows.

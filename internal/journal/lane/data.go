@@ -195,6 +195,7 @@ func (d *dataDuties) Flush() (wakeAt time.Duration) {
 	d.desk.Pace(d.log.Raft.Committed(), d.desk.WorkersLag())
 	resting := !d.crew.WakeSoon && !d.writer.Busy() && !d.desk.AwaitsEpoch()
 	d.markers.rest(resting)
+	d.markers.refill()
 	d.log.Raft.SetResting(resting)
 	d.anteroom.flush()
 	d.entrance.Flush(d.desk.AdmitCrossings)

@@ -19,6 +19,8 @@ const (
 	watchTicks = 2
 	// silentWatches of them are more than pass between two seals of an idle cluster.
 	silentWatches = 4
+	// A lane that catches up renews its watches after each refillEpochs, which is half of what a host sends ahead.
+	refillEpochs = 256
 )
 
 // markerSources holds what each grid host has sent beyond the lane's latest
@@ -30,8 +32,9 @@ type markerSources struct {
 	writer *logbook.Writer
 	desk   *admission.Desk
 
-	taken model.Epoch
-	hosts []*markerSource
+	// watched was taken at the last renewal.
+	taken, watched model.Epoch
+	hosts          []*markerSource
 	// awaited is the epoch that had no second host at the last renewal, if one had none.
 	awaited model.Epoch
 	// better is what betterPlaced said then.
@@ -73,7 +76,17 @@ func (s *markerSources) tick(ticks int) {
 		s.watch(h, h.silent > 0)
 		h.silent++
 	}
-	s.better = s.betterPlaced(s.env.Self().Node)
+	s.watched, s.better = s.taken, s.betterPlaced(s.env.Self().Node)
+}
+
+// refill lets a lane that was down take its markers as fast as it commits them.
+func (s *markerSources) refill() {
+	if s.taken >= s.watched+refillEpochs && s.log.Ledger.Seal.Epoch >= s.watched {
+		s.watched = s.taken
+		for _, h := range s.hosts {
+			s.watch(h, false)
+		}
+	}
 }
 
 // rest says whether the lane can do with several markers at a time. One that wakes asks for those that have been kept back.

@@ -37,9 +37,9 @@ type outage struct {
 	chatted int
 }
 
-func beginOutage(dead model.LaneID) *outage {
+func beginOutage(dead model.LaneID, epoch time.Duration) *outage {
 	o := &outage{world: threeLanes(true), down: true}
-	o.crew, o.segmentBytes, o.tune = 3, 1<<20, func(s *lane.Settings) { s.Epoch = outageEpoch }
+	o.crew, o.segmentBytes, o.tune = 3, 1<<20, func(s *lane.Settings) { s.Epoch = epoch }
 	o.drop(func(from, to actor.Addr, msg any) bool {
 		offer, _ := msg.(*meshpb.Offer)
 		for in := range model.Inputs(offer.GetInputs()) {
@@ -147,7 +147,7 @@ func TestALongOutageCostsLittleMemoryAndDisk(t *testing.T) {
 	for _, dead := range []model.LaneID{model.ControlLane, 2} {
 		t.Run(fmt.Sprint("lane ", dead), func(t *testing.T) {
 			t.Parallel()
-			o, third := beginOutage(dead), *outageLasts/3
+			o, third := beginOutage(dead, outageEpoch), *outageLasts/3
 			var memory [3]map[string]int
 			var disks [3]int64
 			for i := range 3 {
@@ -164,8 +164,8 @@ func TestALongOutageCostsLittleMemoryAndDisk(t *testing.T) {
 			}
 			for kind, before := range memory[0] {
 				allowed := 1 << 20
-				if kind == "journal *lane.Lane" { // Each of three lanes has its replicas' ledgers, and its leader's draft.
-					allowed += 3 * (o.replicas + 1) * bytesPerUnchainedEpoch * int(2*third/outageEpoch)
+				if kind == "journal *lane.Lane" { // Three lanes are up.
+					allowed += 3 * o.replicas * bytesPerUnchainedEpoch * int(2*third/outageEpoch)
 				}
 				if dead == model.ControlLane && kind == "worker *worker.shardCopy" {
 					allowed += bytesPerOpenMessage * len(o.workers) * int(2*third/actEvery)
@@ -182,7 +182,7 @@ func TestALongOutageCostsLittleMemoryAndDisk(t *testing.T) {
 // The first copy has forgotten what it sent, and the second sends it all again, to a leader that knows nothing.
 func TestACopyThatStartsAgainInAnOutageNeedsNoSecondVoiceForWhatIsStamped(t *testing.T) {
 	t.Parallel()
-	o := beginOutage(2)
+	o := beginOutage(2, outageEpoch)
 	o.mustChat(t, 8*time.Second)
 	o.workers[0].Kill()
 	o.workers[1].Kill()
@@ -196,4 +196,41 @@ func TestACopyThatStartsAgainInAnOutageNeedsNoSecondVoiceForWhatIsStamped(t *tes
 	o.mustChat(t, 10*time.Second)
 	o.workers[0].Start()
 	o.end(t)
+}
+
+func TestALaneThatReturnsCatchesUpSoonAndGetsNoJobMeanwhile(t *testing.T) {
+	t.Parallel()
+	const dead, epochs = 2, 6000
+	o := beginOutage(dead, time.Millisecond)
+	o.client.patient = true
+	o.net.Run(epochs * time.Millisecond)
+	var reported, sealed uint64
+	var returned time.Duration
+	held := true
+	o.drop(func(_, to actor.Addr, msg any) bool {
+		if r, ok := msg.(*meshpb.LaneReport); ok && r.Lane == dead {
+			reported = r.Epoch
+		} else if ok {
+			sealed = r.Epoch
+		}
+		return held && to.Port == actor.LanePort(dead) && is[*meshpb.Markers](msg)
+	})
+	o.down = false
+	o.net.Run(4 * time.Second)
+	earlier := len(o.client.jobs)
+	for range 6 {
+		o.client.submitProgram(compileUnder(o.rules, "idler.star", []byte(idler)), &reprisev1.JobSpec{Parts: 1})
+	}
+	jobs := o.client.jobs[earlier:]
+	o.net.Run(time.Second)
+	if o.checkAroundLane(dead, jobs, nil); reported == 0 || sealed < reported+epochs {
+		t.Fatalf("the lane says that it is at epoch %d of %d", reported, sealed)
+	}
+	held, returned = false, o.net.Now()
+	if o.net.RunUntil(time.Minute, func() bool { return reported+100 > sealed }); o.net.Now()-returned > 2*time.Second {
+		t.Errorf("it took %v to catch up", o.net.Now()-returned)
+	}
+	if len(o.result.Violations) > 0 {
+		t.Error(o.result.Violations)
+	}
 }

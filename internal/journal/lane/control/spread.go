@@ -15,6 +15,8 @@ const (
 	idleSteerEvery = time.Second
 	// A loan of workers is recalled after recallPatience times as long as it took to get.
 	recallPatience = 6
+	// A lane that lacks over lackingEpochs of its markers has been down, and would start a new job only once it has caught up.
+	lackingEpochs = 1024
 )
 
 // spreading is the part of the control lane's leader that evens out the load.
@@ -40,7 +42,7 @@ func millicoresOf(survey balance.Survey) (millicores []float64) {
 
 func (c *Leader) spreadLoad() {
 	survey, known := c.survey()
-	if able := c.log.Raft.Writable() && c.log.Raft.Pending() < maxUnsealed; !known || !able {
+	if able := c.log.Raft.Writable() && c.log.Raft.Pending() < maxUnsealed; !known || !able || len(c.returningLanes()) > 0 {
 		if c.spreading = (spreading{steeredAt: c.spreading.steeredAt}); able && c.writer.Switched() {
 			c.steer(c.aroundSilentLanes())
 		}
@@ -64,10 +66,22 @@ func (c *Leader) silentLanes() map[uint32]uint64 {
 	return silent
 }
 
-// aroundSilentLanes has new jobs pass those over, unless there are no others. That skips job numbers,
+func (c *Leader) returningLanes() (lanes []uint32) {
+	for lane := 1; lane < len(c.topology.Lanes); lane++ {
+		if r := c.standby.report(lane); r != nil && max(r.Epoch, c.topology.Lanes[lane].AfterEpoch, uint64(c.seal.Settled))+lackingEpochs < uint64(c.seal.Epoch) {
+			lanes = append(lanes, uint32(lane))
+		}
+	}
+	return lanes
+}
+
+// aroundSilentLanes has new jobs pass those over, and those that are returning, unless there are no others. That skips job numbers,
 // so it waits until every lane has once begun: a new cluster's first job is job 1.
 func (c *Leader) aroundSilentLanes() []uint32 {
 	silent, passes := c.silentLanes(), make([]uint32, len(c.topology.Lanes)-1)
+	for _, lane := range c.returningLanes() {
+		silent[lane] = 0
+	}
 	if len(silent) == 0 || len(silent) == len(passes) || c.seal.Settled == 0 {
 		return nil
 	}

@@ -27,6 +27,9 @@ func (d *Draft) Add(entry []byte) error {
 		}
 		entry = entry[n:]
 	}
+	if len(d.books.Unchained) > mostBaseEpochs { // Nor do these make it refuse.
+		d.books.Shed()
+	}
 	return nil
 }
 

@@ -136,6 +136,7 @@ from, and *early trials* are the measurements behind it.
 | [one-job](one-job.md) | Replaying and searching one job at a cost that follows its own work |
 | [lost-checkpoints](lost-checkpoints.md) | Reading the past when every copy of a checkpoint is gone |
 | [bulk](bulk.md) | Checkpoints outside the log, large results, and full disks |
+| [long-outages](long-outages.md) | What is forgotten, or goes to the disk, while a lane is down |
 | [full-disks](full-disks.md) | A full node asks for the checkpoint that frees it |
 | [search](search.md) | Columns in the catalog, how devices and settings reach it, and a metric across runs |
 | [members-by-reference](members-by-reference.md) | One act for an array and its members, and lists without the catalog's lock |

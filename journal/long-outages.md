@@ -30,10 +30,25 @@ A **stall** is an epoch that has waited 3 s of logical time to settle. Everybody
 ## What still grows
 
 - Each replica's ledger has 40 bytes for each unchained epoch, which is 14 MB an hour at 10 ms. After a million epochs, about three hours, epochs last half a second.
-- A ledger remembers each cell that has sent to its lane in the stall, and each archived segment repeats those. So with many short jobs, the archive still grows with the square of the time.
+- A ledger remembers each cell that has sent to its lane in the stall, and each archived segment repeats those. So with many short jobs, the archive still grows with the square of the time (`TestABaseDoesNotGrowWithTheJobsThatHaveEndedInAStall`). A restore could read them from the entries, as it does the balances. But if some of those were lost, it would stamp a crossing twice.
 - An array or schedule starts no more members while 32 of its owner's have started in the stall, and still run. That is a replayed rule.
-- Without lane 0 no epoch ends, so each cell's open block grows with its messages.
+- Without lane 0 no epoch ends, so a cell's open block grows with its messages, until it is out of fuel and they are refused.
 
 ## Test
 
-`TestALongOutageCostsLittleMemoryAndDisk` weighs every actor and disk of a simulated cluster while a data lane, or lane 0, is down. It then demands all five promises. `-outage 1h` makes it longer.
+`TestALongOutageCostsLittleMemoryAndDisk` weighs every actor and disk of a simulated cluster while a data lane, or lane 0, is down. It then demands all five promises. `-outage` makes it longer, at 4 MB of memory a second.
+
+## Measured
+
+One run each, with six journal nodes and three workers of 1 GiB on three busy cores.
+
+| | A data lane down | Lane 0 down |
+|---|---|---|
+| For | 350,000 epochs of 1 ms, as many as an hour has at the default | Three minutes |
+| Load, each second | 500 messages, 800 calls and 30 new jobs | 10,000 messages |
+| Served | All of it, with a median of 2 to 4 ms for a message | Messages for 3 s. The rest waited, and were answered afterwards. |
+| A worker's live heap | 9 to 17 MB throughout | 7 to 13 MB |
+| That of a journal node with two lanes | From 39 to 125 MB, with its ledgers and the last ten minutes' jobs | 10 to 26 MB |
+| Its disk, and the archive | 18 MB more in each 30 s; 5 MB at first, and 8 at last | No growth |
+
+The first run also showed that the lane [returned slowly](bugs/a-lane-that-returned-caught-up-slowly.md).

@@ -24,6 +24,9 @@ Each move ran a fourth copy from the last checkpoint, which starved more.
 | Epochs that the hashes were behind, 30 s after its return | 1,173 | 17; 18 |
 
 **On separate machines.** Pinned cores share one kernel and one network. So the question for borrowed machines is whether a zone's loss leaves routes behind when workers share real ones.
+One machine of four cores had the journal nodes and the generator, and three of two cores had six workers each. At `--scale 2` a workers' machine was 65% busy. One was cut off for 35 s, by the network.
+In one run with the fix, the worst second's p99 was 3.1 s, and waits were calm again about 3 s after the cut had ended. In one run without, it was 41 s, and still 5 s when the load ended.
+The hosts took 1.1 and 1.4 cores away. With one machine in each zone, this did not try the choice among a zone's machines.
 
 **Tests.** `machines_test.go` in `internal/journal/lane/placement`.
 

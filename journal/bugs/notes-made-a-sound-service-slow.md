@@ -6,7 +6,9 @@
 
 **Cause.** Every write left the inner loop and took a note, even for an element that had one. The buffer of notes was grown anew for each call. The notes also kept alive the garbage that the step had made, until they were given up for their weight.
 
-**Fix.** Every 256th note takes its whole object, if that is no larger than 256 notes, and a bit in the object's header then lets the inner loop change it. What changes most is thus sampled first, with no counter in any object, and the copies never outweigh the notes. The bit follows from the saved notes, so a restore sets it again. A census drops the notes of objects that nothing else reaches. The buffer is kept, up to 4 MiB for each of a worker's goroutines.
+**Fix.** Every 257th note takes its whole object, if that is no larger than 257 notes, and a bit in the object's header then lets the inner loop change it. What changes most is thus sampled first, with no counter in any object, and the copies never outweigh the notes. The bit follows from the saved notes, so a restore sets it again. A census drops the notes of objects that nothing else reaches. The buffer is kept, up to 4 MiB for each of a worker's goroutines.
+
+At first only replacements counted, and every 256th. Another tester (a model) then ended a service by pushing and popping a list of one element, whose two kinds of note alternate. So removals count too, and the stride is prime.
 
 **Test.** `TestFrequentChangesOfSmallObjectsCostLittleMoreWhenTheyAreNoted`, `TestNotesAreGivenUpBeforeTheyTakeMuchMemory`, and new statements in `TestChangesThatAreTakenBackLeaveNoTrace`.
 

@@ -15,7 +15,8 @@ const (
 	notesOf, pinnedOf = 8, 4
 	noteBytes         = 4 * valueBytes
 	// One note in wholeEvery takes its whole object, if that is no larger than so many notes. So what changes often soon needs no more.
-	wholeEvery = 256
+	// It is prime, so that it meets each change of a loop.
+	wholeEvery = 257
 )
 
 // maxSpareNotes is enough for a step of some milliseconds.
@@ -36,6 +37,8 @@ type note struct {
 func (n note) isWhole() bool {
 	return (n.kind == wasAll || n.object.is(kindCell)) && n.object.header() != nil
 }
+
+func (n note) precedesChange() bool { return n.kind == wasElement || n.kind == wasWith }
 
 func (s *Snapshot) add(n note) {
 	if s.notes = append(s.notes, n); s.method == noted && n.isWhole() {
@@ -113,7 +116,7 @@ func (m *Machine) note(n note) {
 	s := m.noting
 	if !m.mustNote(n.object) {
 		return
-	} else if n.kind == wasElement && len(s.notes)%wholeEvery == wholeEvery-1 && !n.isWhole() && ownBytes(n.object) <= wholeEvery*noteBytes {
+	} else if n.precedesChange() && len(s.notes)%wholeEvery == wholeEvery-1 && !n.isWhole() && ownBytes(n.object) <= wholeEvery*noteBytes {
 		m.noteAll(n.object)
 		return
 	}

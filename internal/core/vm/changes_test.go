@@ -17,7 +17,8 @@ var notedStatements = append([]string{
 	"s.add(1)\ns.pop()", "s.clear()", "shared = shared + [get()]", "shared = [i]", "l = [post(w).value.sum() for k in range(2)]", "d = {k: post(w).value for k in range(2)}",
 	"for k in walked:\n  walked[k] += 1\n  post(w)", "(words(200) + i).add_at(0, 1)\nnote(len(words(200) + 9))", "m.value.add_at(1, 1)", "note(random.random())",
 	"l.append(0)\nfor k in range(300): l[k % len(l)] = k", "for k in range(600):\n  n[k % 200] += 1\n  w.add_at(k % 7, 1)", "for k in range(300): small['a'] += 1",
-	"for k in range(300): d[k % 9] = [k]", "for k in range(300):\n  d[k] = 1\n  d.pop(k)", "for k in range(300): shared = [k]", "for k in range(300): (words(200) + k).add_at(0, 1)",
+	"for k in range(300): d[k % 9] = [k]", "for k in range(300):\n  d[k] = 1\n  d.pop(k)", "for k in range(300): shared = [k]",
+	"for k in range(300):\n  l.append(k)\n  l.pop(0)", "for k in range(300): (words(200) + k).add_at(0, 1)",
 }, changingStatements...)
 
 func notedProgram(seed uint64) string {
@@ -97,6 +98,8 @@ func TestNotesAreGivenUpBeforeTheyTakeMuchMemory(t *testing.T) {
 	for body, keeps := range map[string]bool{
 		"for i in range(1000): large[0] = i":              true,
 		"l = [i for i in range(20000)]":                   true,
+		"for i in range(20000): l.append(i); l.pop()":     true,
+		"for i in range(20000): l.insert(0, i); l.pop(0)": true,
 		"for i in range(20000): l[0] = i":                 true,
 		"for i in range(1000): ints(1000 + i)[0] = 1":     true,
 		"for i in range(20000): large[0] = i":             false,

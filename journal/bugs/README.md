@@ -8,6 +8,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A Send was acknowledged in another message's place](a-send-that-took-anothers-place.md)
 - [A client file's link was replaced, and not the file](a-client-files-link-was-replaced.md)
 - [A failed Send whose retry doubled it](a-failed-send-that-doubled.md)
+- [A long session could not get over a gap](a-long-session-could-not-get-over-a-gap.md)
 - [A reply could fall between the log and the tail](a-reply-fell-between-the-log-and-the-tail.md)
 - [A request id made `send` print a later reply](a-request-id-made-send-print-a-later-reply.md)
 - [A session that was closed from its callback](a-session-closed-from-its-callback.md)
@@ -31,12 +32,15 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A called service was not heard, and then an uncalled one was](a-shared-service-is-not-heard.md)
 - [A dependent's results counted as its arguments](a-dependents-results-counted-as-arguments.md)
 - [A failed look-up passed for a refusal](a-failed-look-up-passed-for-a-refusal.md)
-- [A flood got its sender's other calls refused](a-flood-got-its-senders-other-calls-refused.md)
+- [A hold of a large study gave up halfway](a-hold-of-a-large-study-gave-up-halfway.md)
 - [A job could not be continued once its project was gone](a-continuation-named-a-lost-project.md)
 - [A job that was shared with a project was not kept for its continuation](a-job-shared-with-a-project-was-not-kept-for-its-continuation.md)
 - [A lagging node showed an ended job as running](a-lagging-node-showed-an-ended-job-as-running.md)
 - [A late attempt undid a later change](late-attempt-of-a-change.md)
+- [A late change came back in an earlier job of a study](a-late-change-came-back-in-an-earlier-job.md)
 - [A late retry to a job that had ended](late-retry-to-an-ended-job.md)
+- [A late retry to many ended jobs was never acknowledged](a-late-retry-to-many-jobs-was-never-acknowledged.md)
+- [A late watcher heard an older state after a newer one](a-late-watcher-heard-an-older-state.md)
 - [A late watcher missed a job that was shared after its end](a-late-watcher-missed-a-share.md)
 - [A later reply for a lost one](a-later-reply-for-a-lost-one.md)
 - [A leaver's plain token and jobs kept their project](a-leavers-jobs-kept-their-project.md)
@@ -64,10 +68,12 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A stranger kept an expired script](a-stranger-kept-an-expired-script.md)
 - [A stranger's reply ended a session's stream](a-strangers-reply-ended-a-stream.md)
 - [A stream was not told of a loss on a lane that lagged](a-loss-on-a-lane-that-lags.md)
+- [A stream went on for a second after an unshare](a-stream-went-on-for-a-second-after-an-unshare.md)
 - [A test listened before its gap was whole](a-test-listened-before-its-gap-was-whole.md)
 - [A test of damage failed a replay that it did not mean](a-test-of-damage-failed-a-replay.md)
 - [A wait for room held up a cancellation](a-wait-for-room-held-up-a-cancellation.md)
 - [A waiting job's replies were read without its services'](replies-of-a-waiting-job-lacked-its-services.md)
+- [A watch that fell behind read every job](a-watch-that-fell-behind-read-every-job.md)
 - [A watcher heard of an ended job as running](a-watcher-heard-an-ended-job-run.md)
 - [An ended job's services went unheard](an-ended-jobs-services-went-unheard.md)
 - [An expired caller ended a stream of replies](an-expired-caller-ended-a-stream-of-replies.md)
@@ -79,6 +85,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Early messages that filled a lane](early-messages-that-filled-a-lane.md)
 - [Ends that a watcher missed](ends-that-a-watcher-missed.md)
 - [Five of Go's tests raced a short stall](five-go-tests-raced-a-short-stall.md)
+- [One busy lane refused a researcher's messages to all](one-busy-lane-refused-messages-to-all.md)
 - [One of two unshares did nothing](one-of-two-unshares-did-nothing.md)
 - [One request id named two jobs](one-request-two-jobs.md)
 - [Replies from a stranger's job](replies-from-a-strangers-job.md)
@@ -90,6 +97,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Stale word of the lanes called a job running](stale-word-called-a-job-running.md)
 - [The page's search took a field for a name](the-page-took-a-field-for-a-name.md)
 - [The retry of a dependent needed its source](a-dependents-retry-needed-its-source.md)
+- [Two repeats of changes to arrays were refused](two-repeats-of-changes-to-arrays-were-refused.md)
 - [Two tests needed an unbroken stream](two-tests-needed-an-unbroken-stream.md)
 - [Watchers missed changes to ended jobs](watchers-missed-amendments.md)
 
@@ -220,8 +228,10 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/core/vm`
 
 - [A conjugate stayed on its side of the negative axis](a-conjugate-kept-its-side.md)
+- [A service's notes overfilled its workers](notes-overfilled-a-worker.md)
 - [Eigenvectors were too short](eigenvectors-that-were-too-short.md)
 - [Formats that differed from Python's in silence](formats-unlike-python.md)
+- [Notes made a sound service slow](notes-made-a-sound-service-slow.md)
 
 ## `internal/device/agent`
 
@@ -287,7 +297,11 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/exec/worker`
 
 - [A busy part lost its commands](busy-part-loses-commands.md)
+- [A dead lane kept the memory that another lane's job waited for](a-dead-lane-kept-a-workers-memory.md)
+- [A dead lane stopped calls between the jobs of a sound lane](a-dead-lane-stopped-calls-in-sound-lanes.md)
 - [A flood outran a lane's return](a-flood-outran-a-lanes-return.md)
+- [A steep flood was taken for too long](a-steep-flood-was-taken-for-too-long.md)
+- [Busy jobs that got messages held up the hashes](busy-jobs-that-got-messages-held-up-the-hashes.md)
 - [Crossings fill the workers](crossings-fill-the-workers.md)
 - [One job's replies filled every worker](replies-filled-every-worker.md)
 - [One open file for each spilled part](one-file-for-each-spilled-part.md)
@@ -300,6 +314,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A bucket's conditions and versions were taken on trust](a-bucket-was-taken-on-trust.md)
 - [A bucket's suspended versions stayed unannounced](suspended-versions-stayed-unannounced.md)
 - [A client that met a starting node could not submit without the archive](a-client-never-learned-the-time.md)
+- [A cluster that was restored without a copy lost its history](a-restore-without-a-copy-lost-its-history.md)
 - [A cluster was never healthy after a partial restore](a-partial-restore-was-never-healthy.md)
 - [A damaged newest segment stopped the archive](a-damaged-newest-segment-stopped-the-archive.md)
 - [A dead lane filled the sound lanes' disks](a-dead-lane-filled-the-sound-lanes-disks.md)
@@ -326,16 +341,20 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A restore and a recovery missed the archive's notices](a-restore-and-a-recovery-missed-notices.md)
 - [A restore asked for `--partial`, and then called the archive empty](a-partial-restore-called-the-archive-empty.md)
 - [A restore gave up inputs unasked](a-restore-gave-up-inputs-unasked.md)
+- [A restore kept stamps that a remade lane does not send](a-remade-lane-kept-stamps-without-causes.md)
 - [A restore left no operator](a-restore-left-no-operator.md)
 - [A restore let revoked keys and removed nodes back in](restore-forgot-refusals.md)
 - [A restore missed no file of the last release](a-restore-missed-no-file-of-the-last-release.md)
 - [A restore refused a cluster that had gained a lane](a-restore-refused-a-cluster-that-had-gained-a-lane.md)
 - [A restore revived a revoked token](a-restore-revived-a-revoked-token.md)
+- [A restore was refused once a founder had been replaced](a-restore-refused-a-replaced-founder.md)
+- [A restore was silent about the files of a dead lane](a-restore-was-silent-about-a-dead-lanes-files.md)
 - [A restore's copy never ended once the old archive had lost an object](a-copy-never-ended-once-the-old-archive-had-lost-an-object.md)
 - [A restored cluster could take no new archive](a-restored-cluster-could-take-no-new-archive.md)
 - [A restored cluster whose archive took the old one's path ate all memory](a-restored-archive-was-its-own-parent.md)
 - [A second restore lost what the first had kept of a stall](a-second-restore-lost-the-stall.md)
 - [A second restore returned the first one's history](a-second-restore-returned-the-first.md)
+- [A slow bucket fell behind](a-slow-bucket-fell-behind.md)
 - [A stalled lane stopped every lane's backup](a-stalled-lane-stopped-every-backup.md)
 - [A test counted on a small checkpoint](a-test-counted-on-a-small-checkpoint.md)
 - [A test took a pending change for done](a-test-took-a-pending-change-for-done.md)
@@ -381,6 +400,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 - [A job's tape was garbled when its reader moved to a replica that was behind](sparse-tape-across-replicas.md)
 - [A paused replica held up submissions](paused-replica-held-submissions.md)
+- [A silent archive was awaited once for each replica](a-silent-archive-was-awaited-once-for-each-replica.md)
 
 ## `internal/history/debugger`
 
@@ -396,6 +416,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A burst of small files held back a lane's archive](a-burst-of-small-files-held-back-a-lane.md)
 - [A file was missed on its way to the archive](file-missed-between-nodes-and-archive.md)
 - [A full quota hid which of a cancelled script's files were lost](a-full-quota-hid-which-files-were-lost.md)
+- [A large file, or a trickle of small ones, held back a lane's archive](a-large-file-held-back-a-lane.md)
 - [A partial restore did not name a lost file](a-partial-restore-did-not-name-a-lost-file.md)
 - [A restore did not miss a file that no receipt named](a-restore-did-not-miss-a-file-that-no-receipt-named.md)
 - [A segment was archived without its file](a-segment-was-archived-without-its-file.md)
@@ -483,9 +504,11 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A newcomer missed the pass](a-newcomer-missed-the-pass.md)
 - [A quick repeat showed an ended job as running](a-quick-repeat-showed-an-ended-job-as-running.md)
 - [A reply that one worker withheld was neither passed nor told](a-reply-that-one-worker-withheld.md)
+- [A researcher with several requests waiting got no turn](a-researcher-with-several-requests-got-no-turn.md)
 - [A shrunken window shut out newcomers](a-shrunken-window-shut-out-newcomers.md)
 - [A slow worker could fall two laps behind](two-laps-behind.md)
 - [A slow worker that held its twins back was not found](slow-worker-holds-its-twins-back.md)
+- [A start believed clocks that the workers contradicted](a-start-believed-clocks-against-the-workers.md)
 - [A window that ended just before semantics 3 could lose its last results](a-window-before-the-switch-lost-its-results.md)
 - [A worker that was later still was never called late](a-later-worker-was-never-late.md)
 - [Bursts outrun admission](bursts-outrun-admission.md)
@@ -522,7 +545,9 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A census left out a newcomer's log](a-census-left-out-a-newcomers-log.md)
 - [A failed handover excused a slow leader](a-failed-handover-excused-a-slow-leader.md)
 - [A lane had no leader for good after it moved](a-lane-deadlocked-after-a-move.md)
+- [A lane stopped if a zone was lost as a replica moved within it](a-zone-was-lost-as-a-replica-moved.md)
 - [A lane that grew onto drained nodes forked](a-lane-that-grew-onto-drained-nodes-forked.md)
+- [A lane waited for ever if the best log died just after its report](the-best-log-died-after-its-report.md)
 - [A late request to finalize was saved as an ordinary change](a-late-finalize-was-saved-as-a-change.md)
 - [A leader with a failed disk stayed beside a cut link](a-sick-leader-stayed-beside-a-cut-link.md)
 - [A preferred zone lost the lead with a disk](a-preferred-zone-lost-the-lead-with-a-disk.md)
@@ -546,10 +571,13 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A busy store was said to lack a pack](a-busy-store-was-said-to-lack-a-pack.md)
 - [A lane was added without its third zone](a-lane-was-added-without-its-third-zone.md)
 - [A late `cluster revoke` made a revoked key valid again](a-late-revoke-revived-a-key.md)
+- [A long-dead spare held up every start after a power cut](a-long-dead-spare-held-up-every-start.md)
 - [A removal gave up files at a reboot](a-removal-gave-up-files-at-a-reboot.md)
+- [A removal gave up files during an upgrade](a-removal-gave-up-files-during-an-upgrade.md)
 - [A removed machine joined again](a-removed-machine-joined-again.md)
 - [A replica whose disk hung counted as healthy](a-hung-disk-counted-as-healthy.md)
 - [One full disk kept a dead node from being replaced](a-full-disk-kept-a-dead-node.md)
+- [Repair ignored a node that answered but could not serve](repair-ignored-a-node-that-ailed.md)
 - [Zones were not mended after a node's death](zones-were-not-mended-after-a-death.md)
 - [`cluster replace` ended before the successor had the files](replace-ended-before-the-files-had-moved.md)
 - [`may-stop` counted nobody](may-stop-counted-nobody.md)
@@ -557,6 +585,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/journal/wal`
 
+- [A large checkpoint kept a disk full](a-large-checkpoint-kept-a-disk-full.md)
 - [A passing error at a start emptied a lane, and a bad sector stopped the start](passing-error-emptied-a-lane.md)
 - [A replica that took over a lane passed 1 GiB](a-new-replica-passed-its-memory.md)
 
@@ -611,6 +640,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/lab/sim`
 
 - ["No problems" while the cluster stood still](no-problems-while-stuck.md)
+- [A cancellation crawled in a quiet cluster](a-cancellation-crawled-in-a-quiet-cluster.md)
 - [A cancelled job never ended on full disks](cancelled-job-never-ended.md)
 - [A checkpoint rested on one worker's word](a-checkpoint-on-one-workers-word.md)
 - [A checkpoint was named after its holders had left](checkpoint-named-after-its-holders-left.md)
@@ -621,11 +651,13 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A copy that had gone back never caught up](a-copy-that-had-gone-back-never-caught-up.md)
 - [A deaf follower stayed an agent's way](a-deaf-follower-stayed-an-agents-way.md)
 - [A flipped constant outlived every new start of its copy](a-flipped-constant-outlived-its-copy.md)
+- [A lane that returned caught up slowly, and was given jobs meanwhile](a-lane-that-returned-caught-up-slowly.md)
 - [A lane with only timers cost the others a stall](a-lane-with-only-timers-cost-the-others-a-stall.md)
 - [A lane's outage withheld queued commands](a-lanes-outage-withheld-commands.md)
 - [A leap of time let two agents drive one device](a-leap-of-time-let-two-agents-drive-one-device.md)
 - [A long stall of a lane cost windows, with no fault](long-stall-costs-windows.md)
 - [A passing doubt outlived its leader](a-passing-doubt-outlived-its-leader.md)
+- [A peer's word could stop a node](a-peers-word-could-stop-a-node.md)
 - [A recovery left a provider to its removed agent](a-recovery-left-a-provider-to-a-removed-agent.md)
 - [A refused crossing stopped its worker](refused-crossing-stops-a-worker.md)
 - [A slow worker was never replaced](slow-worker-never-replaced.md)
@@ -639,6 +671,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [An agent could move a lead](an-agent-could-move-a-lead.md)
 - [Cells that caught up outran their throttle](cells-outran-their-throttle.md)
 - [Clocks that were ahead at a start passed over bookings](clocks-ahead-at-a-start.md)
+- [False causes under load](false-causes-under-load.md)
 - [Full disks at the workers stopped a sound majority](full-witnesses-stopped-a-majority.md)
 - [Hashes that waited for a listener](hashes-that-waited-for-a-listener.md)
 - [Logs stood still after a restart](logs-stood-still-after-a-restart.md)
@@ -655,6 +688,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Three of the simulator's checks blamed a right system](three-checks-blamed-a-right-system.md)
 - [Two checks asked too much of an agent](two-checks-asked-too-much-of-an-agent.md)
 - [Waiting for a lost machine](waiting-for-a-lost-machine.md)
+- [While a stall's backlog was archived, a restore ended where the stall did](a-restore-ended-where-a-stall-did.md)
 - [Windows after a dead agent's lease waited a minute](windows-after-a-dead-agents-lease-waited-a-minute.md)
 - [Windows ran late after a long stop](windows-run-late-after-a-stop.md)
 - [Windows ran late after a power cut had set the clocks back](windows-ran-late-after-clocks-were-reset.md)
@@ -668,6 +702,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A Go session ended when lane 0 had no majority for long](a-session-ended-with-the-control-lanes-outage.md)
 - [A copy of the right founded a second cluster](a-copied-right-founded-again.md)
 - [A declaration of a loss died with its node](a-declaration-died-with-its-node.md)
+- [A journal node whose disk hung held its callers](a-hung-disk-held-its-callers.md)
 - [A lost node that returned first misled workers and agents](a-lost-node-that-returns-first-misleads-workers.md)
 - [A move refused a node that was starting](a-move-refused-a-starting-node.md)
 - [A recovery made revoked credentials valid again](a-recovery-revived-revoked-credentials.md)
@@ -1118,6 +1153,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A cut command fails in a long booking](a-cut-command-fails-in-a-long-booking.md)
 - [A fetch lacked a cancelled script's files](a-fetch-lacked-a-cancelled-scripts-files.md)
 - [A file that was set back passed for a copy](a-file-that-was-set-back-passed-for-a-copy.md)
+- [A flood got its sender's other calls refused](a-flood-got-its-senders-other-calls-refused.md)
 - [A folder was listed in another order](a-folder-was-listed-in-another-order.md)
 - [A forgotten job's reply came twice](a-forgotten-jobs-reply-came-twice.md)
 - [A fresh copy lost steps' updates](a-fresh-copy-lost-steps-updates.md)
@@ -1161,7 +1197,6 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A session's second stream missed replies in silence](a-second-stream-missed-replies.md)
 - [A skipped step left the script with other values](a-skipped-step-left-other-values.md)
 - [A skipped step lost its result, batches and exception](a-skipped-step-lost-its-effects.md)
-- [A slow bucket fell behind](a-slow-bucket-fell-behind.md)
 - [A slow twin cost a job every short window](a-slow-twin-cost-every-short-window.md)
 - [A smaller pool ran commands twice](a-smaller-pool-ran-commands-twice.md)
 - [A step gave the result of other arguments](a-step-gave-the-result-of-other-arguments.md)
@@ -1191,6 +1226,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Queued commands made a journal node replay their job again and again](queued-commands-were-replayed-again-and-again.md)
 - [Racing tasks stopped a resume](racing-tasks-stopped-a-resume.md)
 - [Refused dependents stalled the grid](refused-dependents-stalled-the-grid.md)
+- [Replacements filled the cores](replacements-filled-the-cores.md)
 - [Replies that a Go session dropped](replies-that-a-go-session-dropped.md)
 - [Resumed nodes came by moves](resumed-nodes-came-by-moves.md)
 - [Rules for jobs missed plans and rebookings](rules-for-jobs-missed-plans-and-rebookings.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/device/agent"
@@ -92,7 +93,7 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, memb
 		if turn.Claim != nil {
 			turn.Claim.OutwaitsWindows = o.MayNotStop && !candidate.Insists
 		}
-		if err = p.hold(ctx, turn); !candidate.GoesOnAfter(turn, err) {
+		if err = p.hold(ctx, candidate, turn); !candidate.GoesOnAfter(turn, err) {
 			return err
 		} else if ctx.Err() != nil {
 			return nil
@@ -101,10 +102,30 @@ func runAgent(ctx context.Context, o Options, credentials *pki.Credentials, memb
 	}
 }
 
-func (p *agentProcess) standBy(ctx context.Context, candidate agent.Candidate) error {
+func (p *agentProcess) takeSeat() (*live.Node, error) {
 	config := p.meshConfig(p.credentials, p.members)
 	config.Standby = true
-	mesh, err := live.Start(config)
+	return live.Start(config)
+}
+
+// startDriver tells the grid meanwhile that this process lives, if the devices' first check takes a while.
+func (p *agentProcess) startDriver(candidate agent.Candidate) (agent.Driver, error) {
+	const aWhile = 100 * time.Millisecond
+	started := make(chan struct{})
+	defer close(started)
+	announcing := time.AfterFunc(aWhile, func() {
+		if mesh, err := p.takeSeat(); err == nil { // Or else the grid waits no longer than for any successor.
+			defer mesh.Close()
+			mesh.Spawn(actor.PortMain, func(env actor.Env) actor.Actor { return agent.NewStarter(env, p.members.Topology(), candidate) })
+			<-started
+		}
+	})
+	defer announcing.Stop()
+	return p.newDriver(p.credentials.Provider)
+}
+
+func (p *agentProcess) standBy(ctx context.Context, candidate agent.Candidate) error {
+	mesh, err := p.takeSeat()
 	if err != nil {
 		return err
 	}
@@ -113,8 +134,8 @@ func (p *agentProcess) standBy(ctx context.Context, candidate agent.Candidate) e
 	return p.watch(ctx, monitor.Config{Mesh: mesh, Members: p.members}, p.fs)
 }
 
-func (p *agentProcess) hold(ctx context.Context, turn *agent.Turn) error {
-	driver, err := p.newDriver(p.credentials.Provider)
+func (p *agentProcess) hold(ctx context.Context, candidate agent.Candidate, turn *agent.Turn) error {
+	driver, err := p.startDriver(candidate)
 	if err != nil {
 		return err
 	}

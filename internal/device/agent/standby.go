@@ -142,12 +142,21 @@ type Standby struct {
 	compared uint64
 	isUnfit  bool
 	over     bool
+	// starting says that it only tells the grid so.
+	starting bool
 }
 
 // NewStandby starts one.
 func NewStandby(env actor.Env, topology *journalpb.Topology, candidate Candidate) *Standby {
 	env.After(0, heartbeat{})
 	return &Standby{env: env, topology: topology, candidate: candidate, started: env.Uptime()}
+}
+
+// NewStarter starts one whose turn has come. While its process checks its devices, it keeps their windows waiting, and other standbys off.
+func NewStarter(env actor.Env, topology *journalpb.Topology, candidate Candidate) *Standby {
+	s := NewStandby(env, topology, Candidate{Machine: candidate.Machine, Release: candidate.Release})
+	s.starting = true
+	return s
 }
 
 // Receive implements actor.Actor.
@@ -163,7 +172,7 @@ func (s *Standby) Receive(from actor.Addr, msg any) {
 	case *journalpb.Topology:
 		s.topology = m
 	case *meshpb.Holder:
-		if from.Node.Role() == model.Journal {
+		if from.Node.Role() == model.Journal && !s.starting {
 			s.hear(m)
 		}
 	}
@@ -184,7 +193,7 @@ func (s *Standby) ask() {
 		s.end(&Turn{Claim: &journalpb.Claim{Incarnation: *cmp.Or(c.named, &c.Ended)}, Unanswered: true})
 		return
 	}
-	ask := &meshpb.StandBy{Standby: &reprisev1.Standby{Machine: c.Machine, Release: c.Release}, Demands: s.demands}
+	ask := &meshpb.StandBy{Standby: &reprisev1.Standby{Machine: c.Machine, Release: c.Release}, Demands: s.demands, Starting: s.starting}
 	ask.Compares, ask.Compared, ask.Unfit = c.Devices != nil && !c.Insists, s.compared, s.isUnfit
 	if c.Was != nil {
 		ask.Was, ask.Standby.Drained = c.Was.Incarnation, c.Was.Drained && waited < drainedFor
@@ -227,6 +236,7 @@ func (s *Standby) hear(holder *meshpb.Holder) {
 	}
 	evicts := s.candidate.Insists && s.demands == 0
 	switch refused := holder.TooEarly || holder.Outdated; {
+	case holder.Promised && !s.candidate.Insists: // It would touch the devices, and then lose.
 	case holder.Vacant || holder.Incarnation != 0 && holder.Incarnation == s.candidate.Ended:
 		s.end(&Turn{Claim: &journalpb.Claim{Incarnation: holder.Incarnation}, TakesTerms: true})
 	case evicts && (refused || silence >= aliveWithin):

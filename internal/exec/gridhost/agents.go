@@ -20,6 +20,8 @@ const (
 	quietTicks = int(2 * time.Second / copies.TickEvery)
 	// After askTicks, the other hosts are asked, since the fault may be this one's link.
 	askTicks = quietTicks / 2
+	// They are asked sooner about a holder, since a newcomer evicts one that nobody has heard for evictedAfter.
+	askAfter, evictedAfter = 2 * copies.TickEvery, time.Second
 	// keptChanges of an agent's schedule spare it a whole one when it lags a little.
 	keptChanges = 128
 	// A change to over largestChange windows may not fit a message. An agent that missed it could never be told again, so it gets a whole schedule.
@@ -51,10 +53,12 @@ type agentWatch struct {
 	wholeAt time.Duration
 	// standbys are by seat.
 	standbys map[model.NodeID]standby
-	// startsBy is the uptime by which a standby that was told to take over must have started.
-	// It is set once for a handover and its drain, calledUnder, or one that kept dying would hide the outage.
-	startsBy    time.Duration
-	calledUnder *journalpb.AgentDrain
+	// Its windows' wait for a successor was last within its limit at the uptime inTimeAt, and has been prolonged by sparedTicks.
+	inTimeAt    time.Duration
+	sparedTicks int
+	// Another host has heard it at the uptime heardElsewhereAt. They have been asked at so many ticks in a row.
+	heardElsewhereAt time.Duration
+	askedTicks       int
 }
 
 // heardAt returns the uptime of its latest heartbeat.
@@ -156,23 +160,33 @@ func (h *Host) reportSilentAgents() {
 		if agent.Drain != a.drain && agent.State == reprisev1.Holding_STATE_HANDED_OVER { // A new limit counts from when it is set.
 			a.silent = 0
 		}
-		if a.drain = agent.Drain; agent.State != reprisev1.Holding_STATE_HANDED_OVER {
-			a.startsBy = 0
-		}
-		if a.silent > askTicks && agent.State != reprisev1.Holding_STATE_HANDED_OVER {
+		a.drain = agent.Drain
+		if a.silent > askTicks && agent.State != reprisev1.Holding_STATE_HANDED_OVER || h.leading() && h.hasLease(agent) && h.env.Uptime()-a.heardAt() >= askAfter {
 			h.askOthers(agent.Node)
+			a.askedTicks++
+		} else {
+			a.askedTicks = 0
 		}
 		if a.silent > quietTicks && h.hasLease(agent) {
 			h.offer(&journalpb.Control{Kind: &journalpb.Control_AgentQuiet{AgentQuiet: &journalpb.AgentQuiet{Incarnation: agent.Incarnation}}})
 		}
 		h.reportDown(agent.Up, a.silent, h.grid.Silence(), agent.Node.String()+" has been silent for ")
-		if h.env.Uptime() >= a.startsBy {
-			h.reportDown(agent.Kept, a.silent, max(h.grid.Silence(), model.Time(agent.Drain.GetLasts())), agent.Node.String()+" was stopped, and has had no successor for ")
-		}
+		h.awaitSuccessor(a, agent)
 		if counting {
 			h.dropForsakenDrain(agent)
 		}
 	}
+}
+
+// awaitSuccessor takes down the devices that were handed over, once their limit has passed. It spares them while a standby that was called in time is starting.
+func (h *Host) awaitSuccessor(a *agentWatch, agent grid.Agent) {
+	limit := max(h.grid.Silence(), model.Time(agent.Drain.GetLasts()))
+	if now := h.env.Uptime(); a.silent <= int(time.Duration(limit)/copies.TickEvery) {
+		a.inTimeAt, a.sparedTicks = now, 0
+	} else if a.awaitsStart(now) {
+		a.sparedTicks++
+	}
+	h.reportDown(agent.Kept, a.silent-a.sparedTicks, limit, agent.Node.String()+" was stopped, and has had no successor for ")
 }
 
 // hasLease reports whether an agent's silence has yet to stop its lease.
@@ -211,5 +225,6 @@ func (h *Host) tellHeard(to model.NodeID, agent uint32) {
 func (h *Host) heardElsewhere(m *meshpb.AgentHeard) {
 	if a := h.schedules.agents[model.NodeID(m.Agent)]; a != nil {
 		a.silent = min(a.silent, int(time.Duration(m.Ago)/copies.TickEvery))
+		a.heardElsewhereAt = max(a.heardElsewhereAt, h.env.Uptime()-time.Duration(m.Ago))
 	}
 }

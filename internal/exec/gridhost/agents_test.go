@@ -102,26 +102,82 @@ func TestANewLimitOnTheWaitForASuccessorCountsFromWhenItIsSet(t *testing.T) {
 	}
 }
 
+func (w watched) sayStarting() { w.standBy(seat, &meshpb.StandBy{Starting: true}) }
+
 func TestWindowsWaitForTheFirstCheckOfASuccessorThatHasBeenCalled(t *testing.T) {
 	w := newWatched()
 	w.handOver()
 	w.standBy(seat, new(meshpb.StandBy))
-	if w.revokesWithin(32*time.Second) || !w.revokesWithin(10*time.Second) {
-		t.Error("the windows did not wait for as long as a first check may take, and a little more")
+	if w.pass(32*time.Second, w.sayStarting); w.revokesWithin(2 * time.Second) {
+		t.Fatal("the windows did not wait for as long as a first check may take")
+	}
+	if w.pass(2*time.Second, w.sayStarting); !w.revokesWithin(0) {
+		t.Error("the windows wait for a check that never ends")
 	}
 }
 
-func TestASuccessorThatKeepsDyingIsAwaitedOnceUnderEachLimit(t *testing.T) {
-	w := newWatched()
-	w.handOver()
-	if w.pass(42*time.Second, func() { w.standBy(seat, new(meshpb.StandBy)) }); len(actortest.Take[*meshpb.Offer](w.env)) == 0 {
-		t.Error("the windows wait for as long as it comes back")
+func TestASuccessorThatDiesProlongsNoWait(t *testing.T) {
+	for name, comesBack := range map[string]bool{"once": false, "again and again": true} {
+		w := newWatched()
+		w.handOver()
+		for try := range 7 {
+			if try > 0 && !comesBack {
+				w.pass(2250*time.Millisecond, nil)
+				continue
+			}
+			w.standBy(seat, new(meshpb.StandBy))
+			w.pass(2250*time.Millisecond, w.sayStarting)
+		}
+		if w.standBy(seat, new(meshpb.StandBy)); !w.revokesWithin(copies.TickEvery) {
+			t.Errorf("the windows wait for over 16 s for one that dies %s", name)
+		}
 	}
-	w.drain(time.Second)
-	w.pass(copies.TickEvery, nil)
-	w.standBy(seat, new(meshpb.StandBy))
-	if w.revokesWithin(32 * time.Second) {
-		t.Error("after an operator had set a new limit, the windows did not wait for a first check")
+}
+
+func TestOneStandbyAtATimeIsCalled(t *testing.T) {
+	w, other := newWatched(), actor.Addr{Node: model.NodeOf(model.Agent, 1).Seat(1), Port: actor.PortMain}
+	isCalled := func(who actor.Addr) bool {
+		w.standBy(who, new(meshpb.StandBy))
+		answer := actortest.Take[*meshpb.Holder](w.env)[0]
+		return answer.Vacant && !answer.Promised
+	}
+	if w.handOver(); !isCalled(seat) || isCalled(other) || !isCalled(seat) {
+		t.Fatal("the first to ask did not get the turn alone")
+	}
+	if w.pass(5*time.Second, w.sayStarting); isCalled(other) {
+		t.Error("another was called during its first check")
+	}
+	if w.pass(2*time.Second, nil); !isCalled(other) {
+		t.Error("no other was called after its death")
+	}
+}
+
+// A newcomer evicts a holder that has been silent for a second.
+func TestAHolderThatAFollowerHearsIsNotCalledSilent(t *testing.T) {
+	w, holder := newWatched(), model.SourceNode(incarnation)
+	w.watchSchedule(actor.Addr{Node: holder}, w.seal.Epoch)
+	w.pass(5*time.Second, func() {
+		for range actortest.Take[*meshpb.WhoHearsAgent](w.env) {
+			w.heardElsewhere(&meshpb.AgentHeard{Agent: uint32(holder), Ago: int64(copies.TickEvery)})
+		}
+		w.standBy(seat, new(meshpb.StandBy))
+		if silence := time.Duration(actortest.Take[*meshpb.Holder](w.env)[0].SilentFor); silence >= time.Second {
+			t.Fatalf("the leader says that it has been silent for %v", silence)
+		}
+	})
+}
+
+func TestANewLeaderAsksTheOthersBeforeItCallsAHolderSilent(t *testing.T) {
+	w := newWatched()
+	w.leader = model.NodeOf(model.Journal, 2)
+	w.pass(5*time.Second, nil)
+	w.leader = firstJournal
+	if w.standBy(seat, new(meshpb.StandBy)); len(actortest.Take[*meshpb.Holder](w.env)) > 0 {
+		t.Error("it answered on its own word")
+	}
+	w.pass(2*copies.TickEvery, nil)
+	if w.standBy(seat, new(meshpb.StandBy)); time.Duration(actortest.Take[*meshpb.Holder](w.env)[0].SilentFor) < 5*time.Second {
+		t.Error("it hides a silence that nobody has denied")
 	}
 }
 

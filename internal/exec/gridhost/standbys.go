@@ -1,6 +1,7 @@
 package gridhost
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -20,8 +21,8 @@ import (
 const (
 	// freshFor is how long a former holder may take to come back as a standby.
 	freshFor = model.Time(3 * time.Second)
-	// A standby that takes over is silent during its devices' first check, for which a kit allows 30 s.
-	startPatience = 35 * time.Second
+	// A standby that takes over begins with its devices' first check, for which a kit allows 30 s. It then has claimPatience to connect and claim them.
+	startPatience, claimPatience = 35 * time.Second, 3 * time.Second
 	// A follower may be behind, or not hear the holder. So it only says that devices are free, to a standby that the leader has not told for leaderPatience.
 	leaderPatience = 2 * time.Second
 	// maxStandbyBytes bounds what a standby can make a journal node keep.
@@ -32,6 +33,26 @@ type standby struct {
 	*meshpb.StandBy
 	// It has asked in vain for devices that are free since the uptime vacantSince.
 	expires, vacantSince time.Duration
+	call
+}
+
+// call is a standby's turn to take over. It began at the uptime since, and the standby was last known to be starting at renewed.
+type call struct{ since, renewed time.Duration }
+
+func (c call) holds(now, slack time.Duration) bool {
+	return c.renewed != 0 && now < c.renewed+slack && now < c.since+startPatience
+}
+
+func (a *agentWatch) awaitsStart(now time.Duration) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(a.standbys)), func(s standby) bool { return s.holds(now, claimPatience) && s.since <= a.inTimeAt })
+}
+
+// isPromised reports whether another seat than one has the turn.
+func (a *agentWatch) isPromised(asker model.NodeID, now time.Duration) (promised bool) {
+	for seat, s := range a.standbys {
+		promised = promised || seat != asker && s.holds(now, model.StandbyLease)
+	}
+	return promised
 }
 
 // standbysOf returns those that are heard, in the order of their seats.
@@ -59,15 +80,26 @@ func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
 		a.standbys = map[model.NodeID]standby{}
 	}
 	before, holder := a.standbys[from.Node], h.grid.Agent(node)
-	s := standby{m, now + model.StandbyLease, now}
-	a.standbys[from.Node] = s
+	s := standby{StandBy: m, expires: now + model.StandbyLease, vacantSince: now}
+	defer func() { a.standbys[from.Node] = s }()
+	// One that asks again after it had begun to start has failed, or is another process.
+	if a.standbys[from.Node] = s; before.renewed != 0 && now < before.renewed+claimPatience && (m.Starting || !before.Starting) {
+		s.call = before.call
+	}
+	if m.Starting {
+		s.call = call{cmp.Or(s.since, now), now}
+		return
+	}
 	vacant := h.vacantFor(m, holder)
 	if vacant && now < before.expires && h.advances() {
 		s.vacantSince = before.vacantSince
-		a.standbys[from.Node] = s
 	}
 	if !h.leading() && now-s.vacantSince < leaderPatience {
 		return
+	}
+	silence := now - max(a.heardAt(), a.heardElsewhereAt)
+	if h.hasLease(holder) && silence >= evictedAfter && a.askedTicks < 2 {
+		return // A new leader has yet to hear from the others.
 	}
 	if m.Demands == holder.Incarnation && holder.State == reprisev1.Holding_STATE_HOLDING {
 		h.offer(&journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: &journalpb.AgentDrain{
@@ -76,13 +108,13 @@ func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
 	}
 	answer := &meshpb.Holder{
 		Incarnation: holder.Incarnation, Vacant: vacant, Outdated: holder.State == reprisev1.Holding_STATE_OUTDATED,
-		SilentFor: int64(now - a.heardAt()),
+		SilentFor: int64(silence), Promised: vacant && a.isPromised(from.Node, now),
 	}
 	if m.Compares && (m.Compared != holder.Incarnation || holder.Incarnation == 0) {
 		answer.Devices = h.grid.Offered(node)
 	}
-	if answer.Vacant && !m.Unfit && (a.startsBy == 0 || a.calledUnder != holder.Drain) {
-		a.startsBy, a.calledUnder = now+startPatience, holder.Drain
+	if vacant && !m.Unfit && !answer.Promised && s.renewed == 0 {
+		s.call = call{now, now}
 	}
 	h.env.Send(from, answer)
 }

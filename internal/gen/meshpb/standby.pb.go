@@ -34,7 +34,9 @@ type StandBy struct {
 	Compares bool   `protobuf:"varint,4,opt,name=compares,proto3" json:"compares,omitempty"`
 	Compared uint64 `protobuf:"fixed64,5,opt,name=compared,proto3" json:"compared,omitempty"`
 	// It lacks one of those, so it will not take over.
-	Unfit         bool `protobuf:"varint,6,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit bool `protobuf:"varint,6,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// Its turn has come, and it is checking its devices. It wants no answer.
+	Starting      bool `protobuf:"varint,7,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *StandBy) GetUnfit() bool {
 	return false
 }
 
+func (x *StandBy) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rules in force have no standbys. Nothing else is set.
@@ -124,7 +133,9 @@ type Holder struct {
 	// For how many nanoseconds it has not been heard.
 	SilentFor int64 `protobuf:"varint,5,opt,name=silent_for,json=silentFor,proto3" json:"silent_for,omitempty"`
 	// Its devices' names and domains, if the standby asked.
-	Devices       []*reprisev1.Device `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
+	Devices []*reprisev1.Device `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
+	// The devices are vacant, but another process is about to claim them.
+	Promised      bool `protobuf:"varint,7,opt,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +210,13 @@ func (x *Holder) GetDevices() []*reprisev1.Device {
 		return x.Devices
 	}
 	return nil
+}
+
+func (x *Holder) GetPromised() bool {
+	if x != nil {
+		return x.Promised
+	}
+	return false
 }
 
 // From a gateway to the grid host of the control lane's leader.
@@ -303,14 +321,15 @@ var File_reprise_mesh_v1_standby_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/standby.proto\x12\x0freprise.mesh.v1\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/types.proto\"\xb2\x01\n" +
+	"\x1dreprise/mesh/v1/standby.proto\x12\x0freprise.mesh.v1\x1a\x18reprise/v1/cluster.proto\x1a\x16reprise/v1/types.proto\"\xce\x01\n" +
 	"\aStandBy\x12-\n" +
 	"\astandby\x18\x01 \x01(\v2\x13.reprise.v1.StandbyR\astandby\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x06R\x03was\x12\x18\n" +
 	"\ademands\x18\x03 \x01(\x06R\ademands\x12\x1a\n" +
 	"\bcompares\x18\x04 \x01(\bR\bcompares\x12\x1a\n" +
 	"\bcompared\x18\x05 \x01(\x06R\bcompared\x12\x14\n" +
-	"\x05unfit\x18\x06 \x01(\bR\x05unfit\"\xc8\x01\n" +
+	"\x05unfit\x18\x06 \x01(\bR\x05unfit\x12\x1a\n" +
+	"\bstarting\x18\a \x01(\bR\bstarting\"\xe4\x01\n" +
 	"\x06Holder\x12\x1b\n" +
 	"\ttoo_early\x18\x01 \x01(\bR\btooEarly\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -318,7 +337,8 @@ const file_reprise_mesh_v1_standby_proto_rawDesc = "" +
 	"\boutdated\x18\x04 \x01(\bR\boutdated\x12\x1d\n" +
 	"\n" +
 	"silent_for\x18\x05 \x01(\x03R\tsilentFor\x12,\n" +
-	"\adevices\x18\x06 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\r\n" +
+	"\adevices\x18\x06 \x03(\v2\x12.reprise.v1.DeviceR\adevices\x12\x1a\n" +
+	"\bpromised\x18\a \x01(\bR\bpromised\"\r\n" +
 	"\vGetHoldings\"\xd8\x01\n" +
 	"\bHoldings\x12A\n" +
 	"\bby_agent\x18\x01 \x03(\v2&.reprise.mesh.v1.Holdings.ByAgentEntryR\abyAgent\x12\x1b\n" +

@@ -130,6 +130,8 @@ func (r *run) exercise(ctx context.Context) error {
 	if r.Standby && r.Cluster == "" {
 		r.say("an agent and its standby")
 		(&trials.Standby{Dir: r.cluster.Resolve("standby"), Binary: r.Binary}).Try(ctx, r.recorder)
+		r.say("equipment that runs on, behind the provider kit")
+		(&trials.Kit{Dir: r.cluster.Resolve("kit"), Binary: r.Binary, Faults: 20, Seed: r.Seed}).Try(ctx, r.recorder)
 	}
 	t.Complete = ctx.Err() == nil
 	r.checkSize()

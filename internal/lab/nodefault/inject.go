@@ -98,6 +98,11 @@ func (in *Injector) Cut(a, b model.NodeID) (mend func()) {
 	return in.network.sever(func(from, to model.NodeID) bool { return from == a && to == b })
 }
 
+// Stall holds up what a node sends, what it is sent, or both, until mend is called.
+func (in *Injector) Stall(id model.NodeID, sends, hears bool) (mend func()) {
+	return in.network.holdUp(func(from, to model.NodeID) bool { return sends && from == id || hears && to == id })
+}
+
 // CutFrom breaks a node's links to all nodes of one role, until mend is called.
 func (in *Injector) CutFrom(id model.NodeID, role model.Role) (mend func()) {
 	return in.network.sever(func(from, to model.NodeID) bool { return from == id && to != Outside && to.Role() == role })

@@ -29,8 +29,8 @@ type network struct {
 	oneWay, slowBy time.Duration
 	// slow and isolated are groups of nodes, which still reach each other as before.
 	slow, isolated []model.NodeID
-	// cut, if set, says whether the link from one node to another is broken, in both directions.
-	cut       func(a, b model.NodeID) bool
+	// cut, if set, says whether what one node sends to another is held up.
+	cut       func(from, to model.NodeID) bool
 	closed    bool
 	listeners map[link]net.Listener
 }
@@ -94,16 +94,21 @@ func (n *network) close() {
 
 func (n *network) broken(from, to model.NodeID) bool {
 	return slices.Contains(n.isolated, from) != slices.Contains(n.isolated, to) ||
-		n.cut != nil && (n.cut(from, to) || n.cut(to, from))
+		n.cut != nil && n.cut(from, to)
 }
 
 // sever breaks the links that pass a test, until the returned function is called.
 func (n *network) sever(cut func(a, b model.NodeID) bool) (mend func()) {
+	return n.holdUp(func(from, to model.NodeID) bool { return cut(from, to) || cut(to, from) })
+}
+
+// holdUp does so in one direction.
+func (n *network) holdUp(cut func(from, to model.NodeID) bool) (mend func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cut = cut
 	n.changed.Broadcast()
-	return func() { n.sever(nil) }
+	return func() { n.holdUp(nil) }
 }
 
 // admit waits until a link is whole, and returns the delay of what a node sends on it.

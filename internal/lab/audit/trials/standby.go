@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
-	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
@@ -17,10 +16,8 @@ import (
 	"github.com/reprise-grid/reprise/internal/lab/audit/load"
 	"github.com/reprise-grid/reprise/internal/lab/audit/trace"
 	"github.com/reprise-grid/reprise/internal/lab/bench/workload"
-	"github.com/reprise-grid/reprise/internal/lab/nodefault"
 	"github.com/reprise-grid/reprise/internal/node"
 	"github.com/reprise-grid/reprise/internal/node/config"
-	"github.com/reprise-grid/reprise/internal/node/local"
 )
 
 // steady sends numbered commands until it is finished, and returns their errors. A command's number is not used again, whatever its outcome.
@@ -59,17 +56,8 @@ type Standby struct {
 	// Brief leaves out all that waits for a lease.
 	Brief bool
 
-	cluster   *local.Cluster
-	injector  *nodefault.Injector
-	api       *client.Client
+	pair
 	equipment equipment
-	machines  [2]machine
-}
-
-// machine is one process of the agent.
-type machine struct {
-	stop    context.CancelCauseFunc
-	stopped chan error
 }
 
 // equipment is what both machines reach. It has a device with short commands, and one with long ones.
@@ -85,8 +73,6 @@ type equipment struct {
 	wrongs  []string
 }
 
-var theAgent = model.NodeOf(model.Agent, 1)
-
 // Try drains, stops and stalls the holder, which must cost the jobs nothing. Then it cuts it off and kills it, which must never
 // put two agents on a device, nor run a command twice.
 func (s *Standby) Try(ctx context.Context, r *trace.Recorder) {
@@ -95,7 +81,7 @@ func (s *Standby) Try(ctx context.Context, r *trace.Recorder) {
 		s.equipment.lengths[1] = time.Second
 	}
 	defer s.close(r)
-	if !r.Must(trace.Recovery, "starting a cluster with a standby", s.open(ctx)) {
+	if !r.Must(trace.Recovery, "starting a cluster with a standby", s.open(ctx, s.Dir, s.Binary, s.runAgent)) {
 		return
 	}
 	cluster := operator.Cluster{API: s.api}
@@ -174,42 +160,7 @@ func (s *Standby) play(ctx context.Context, r *trace.Recorder, onFault reprisev1
 	return true
 }
 
-func (s *Standby) open(ctx context.Context) (err error) {
-	if s.cluster, err = local.Create(s.Dir, local.Shape{Providers: []string{"alpha"}, Lanes: 1, Workers: 2}); err != nil {
-		return err
-	}
-	s.cluster.Binary, s.injector = s.Binary, nodefault.Attach(s.cluster)
-	if err := errors.Join(s.cluster.Start(ctx), s.cluster.StopNode(theAgent)); err != nil {
-		return err
-	}
-	api, err := s.cluster.Client()
-	if err != nil {
-		return err
-	}
-	s.api = api.RetryingFor(load.Patience)
-	for i := range s.machines {
-		s.start(ctx, i, true)
-	}
-	return s.awaitStandby(ctx)
-}
-
-func (s *Standby) close(r *trace.Recorder) {
-	for i := range s.machines {
-		r.Must(trace.Recovery, "stopping an agent", s.halt(i, nil))
-	}
-	if s.api != nil {
-		s.api.Close()
-	}
-	if s.cluster != nil {
-		r.Must(trace.Recovery, "stopping the cluster with a standby", s.cluster.Stop())
-		s.injector.Close()
-	}
-}
-
-// linkOf is the name by which the injector knows a machine's links.
-func linkOf(machine int) model.NodeID { return model.NodeOf(model.Agent, 100+machine) }
-
-func (s *Standby) start(ctx context.Context, i int, standby bool) {
+func (s *Standby) runAgent(ctx context.Context, i int, standby bool) error {
 	options := node.Options{
 		Cluster: s.cluster.Cluster, ID: theAgent, DataDir: s.cluster.Resolve(fmt.Sprint("machine-", i)), Standby: standby,
 		Dial: map[model.NodeID]string{}, Log: slog.New(slog.DiscardHandler),
@@ -218,43 +169,13 @@ func (s *Standby) start(ctx context.Context, i int, standby bool) {
 	for _, j := range s.cluster.Journals {
 		options.Dial[config.ID(j.Name)] = s.injector.Route(linkOf(i), config.ID(j.Name), j.Mesh)
 	}
-	ctx, stop := context.WithCancelCause(ctx)
-	stopped := make(chan error, 1)
-	s.machines[i] = machine{stop, stopped}
-	go func() { stopped <- node.Run(ctx, options) }()
-}
-
-// halt is a SIGTERM, or with node.ErrDevicesLost a crash.
-func (s *Standby) halt(i int, cause error) error {
-	m := s.machines[i]
-	if s.machines[i] = (machine{}); m.stop == nil {
-		return nil
-	}
-	m.stop(cause)
-	return <-m.stopped
-}
-
-func (s *Standby) restart(ctx context.Context, i int, standby bool) error {
-	defer s.start(ctx, i, standby)
-	return s.halt(i, nil)
+	return node.Run(ctx, options)
 }
 
 func (s *Standby) isolate(ctx context.Context, i int, length time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 	return s.injector.Inject(ctx, workload.Isolate, linkOf(i))
-}
-
-func (s *Standby) awaitStandby(ctx context.Context) error {
-	return load.Await(ctx, func() error {
-		status, err := operator.Cluster{API: s.api}.Status(ctx)
-		for _, n := range status.GetNodes() {
-			if n.Holding.GetState() == reprisev1.Holding_STATE_HOLDING && len(n.Holding.Standbys) == 1 {
-				return nil
-			}
-		}
-		return errors.Join(errors.New("the cluster shows no holder with one standby"), err)
-	})
 }
 
 // awaitCommands waits until each of some devices has started another, and unless machine is -1, for that to be the one at work.

@@ -55,7 +55,7 @@ func AskToJoin(ctx context.Context, token client.Config, key []byte) (*reprisev1
 // A file system that has no locks keeps no node from starting.
 func holdOwnKey(cluster *config.Cluster, credentials *pki.Credentials) (release func(), _ error) {
 	if folder := cluster.Resolve(cluster.Credentials); credentials.Summary().JoinedKey != nil {
-		if release, err := announce(folder); err == nil {
+		if release, err := announce(context.Background(), folder); err == nil {
 			return release, nil
 		} else if errors.Is(err, syscall.EAGAIN) {
 			return nil, fmt.Errorf("%s already runs with the key in %s; stop it, or join as another node with another --dir", credentials.Node, folder)

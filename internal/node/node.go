@@ -90,7 +90,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer stopKeeping()
 	o.keys, o.DataDir = keys, cmp.Or(o.DataDir, o.Cluster.DataDir(o.ID))
-	dir, err := openData(o.DataDir)
+	dir, err := openData(ctx, o.ID.Role(), o.DataDir)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func Run(ctx context.Context, o Options) error {
 	if err := restore.CheckFinished(o.DataDir); err != nil {
 		return err
 	}
-	release, err := announce(o.DataDir)
+	release, err := announce(ctx, o.DataDir)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
 )
 
@@ -20,16 +22,22 @@ const lockLinger = 5 * time.Second
 
 // openData opens a node's folder. A process that ends gives up runningFile before the folder's
 // lock, on a busy machine long before, so whoever has seen it go may find the folder still locked.
-func openData(dataDir string) (*disk.Dir, error) {
-	for deadline := time.Now().Add(lockLinger); ; time.Sleep(10 * time.Millisecond) {
+// An agent may have to wait for one that saves the results of lost devices.
+func openData(ctx context.Context, role model.Role, dataDir string) (*disk.Dir, error) {
+	deadline := time.Now().Add(lockLinger)
+	if role == model.Agent {
+		deadline = deadline.Add(longestSalvage)
+	}
+	for ; ; time.Sleep(10 * time.Millisecond) {
 		dir, err := disk.OpenDir(dataDir)
-		if !errors.Is(err, disk.ErrLocked) || PID(dataDir) != 0 || time.Now().After(deadline) {
+		if !errors.Is(err, disk.ErrLocked) || PID(dataDir) != 0 || time.Now().After(deadline) || ctx.Err() != nil {
 			return dir, err
 		}
 	}
 }
 
-func announce(dataDir string) (release func(), err error) {
+// announce holds runningFile. An agent whose devices are lost gives it up at once, so that its provider's next one waits for the folder.
+func announce(ctx context.Context, dataDir string) (release func(), err error) {
 	file, err := os.Create(filepath.Join(dataDir, runningFile))
 	if err != nil {
 		return nil, err
@@ -38,6 +46,11 @@ func announce(dataDir string) (release func(), err error) {
 		file.Close()
 		return nil, err
 	}
+	context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), ErrDevicesLost) {
+			file.Close()
+		}
+	})
 	return func() { file.Close() }, nil
 }
 

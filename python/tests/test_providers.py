@@ -1,8 +1,10 @@
 """The provider kit, and the agent for Qiskit backends with Aer behind it, as processes beside a real cluster."""
 
 import fcntl
+import json
 import math
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -566,6 +568,19 @@ def test_backends_are_served_by_their_names(monkeypatch):
     (device,), *place = served
     assert (device.name, device.size, device.backend, device.isolated) == ("fake", 3, backend, True)
     assert place == ["agent-3", "grid.toml"]
+
+
+def test_an_agent_is_not_killed_for_writing_to_a_provider_that_has_died(grid):
+    node = re.match(r"agent-\d+", grid.cli("cluster", "add-agent", "gone", "--dir", grid.folder))[0]
+    command = [grid.binary, "agent", node, "--cluster", grid.folder / "reprise.toml"]
+    devices = [{"name": f"q{n}", "domain": "quantum", "size": 1} for n in range(50)]
+    with subprocess.Popen(command, env=grid.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as agent:
+        agent.stdin.write(json.dumps({"devices": devices}).encode() + b"\n")
+        agent.stdin.flush()
+        assert json.loads(agent.stdout.readline())["call"] == "check"
+        agent.stdout.close()
+        agent.stdin.close()  # It then cancels each device's check.
+        assert agent.wait(60) == 0
 
 
 def test_the_agents_command_names_its_mistakes(grid):

@@ -26,7 +26,8 @@ func newAgentCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, args []string) error {
 			agent.Node = args[0]
 			// A service manager may signal this process as well as its parent, which passes that on. The second must not cut commands short.
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
+			// Nor must a call to a parent that has died, while its results are being saved.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM, syscall.SIGPIPE)
 			return devicepipe.ServeParent(command.Context(), agent, command.InOrStdin(), command.OutOrStdout())
 		},
 	}

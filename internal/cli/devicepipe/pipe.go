@@ -223,7 +223,9 @@ func (p *pipe) ask(ctx context.Context, c call, progress func(answer)) (answer, 
 		case <-stopping:
 			return answer{}, node.ErrDevicesLost
 		case <-p.closed:
-			return answer{}, node.ErrDevicesLost
+			if len(answers.each) == 0 {
+				return answer{}, node.ErrDevicesLost
+			}
 		case a := <-answers.each:
 			switch {
 			case a.Error != "":

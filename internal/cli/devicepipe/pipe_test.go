@@ -31,8 +31,8 @@ func TestOnlyAnAnswerToNoCallBreaksThePipe(t *testing.T) {
 func TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sent strings.Builder
-		slow := make(chan struct{})
-		p := &pipe{out: json.NewEncoder(&sent), open: map[uint64]*awaited{}}
+		closed, slow := make(chan struct{}), make(chan struct{})
+		p := &pipe{closed: closed, out: json.NewEncoder(&sent), open: map[uint64]*awaited{}}
 		d, window := runner.New("lab", []*reprisev1.Device{{}}), &agent.Window{End: model.Time(time.Minute)}
 		defer d.Close()
 		shots, err := 0, io.ErrNoProgress
@@ -49,6 +49,7 @@ func TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead(t *testing.T)
 		write(`{"id": 1, "returned": true}`)
 		d.Release(0, window)
 		write(strings.Repeat(`{"id": 1, "shot": {}}`, 50) + `{"id": 1, "done": true}`)
+		close(closed)
 		close(slow)
 		if synctest.Wait(); err != nil || shots != 50 || strings.Contains(sent.String(), "cancel") {
 			t.Errorf("the run ended with %v after %d of 50 shots, and was sent %s", err, shots, &sent)

@@ -83,8 +83,9 @@ type Agent struct {
 	named uint64
 	// claimed says that the grid had answered just before its start.
 	claimed bool
-	// polled is the latest Progress.Through.
-	polled model.Time
+	// polled is the latest Progress.Through, and delivering came with it.
+	polled     model.Time
+	delivering bool
 	// inCharge says that the schedule names this incarnation, and applied how
 	// many of its control inputs the grid has taken into account.
 	inCharge bool
@@ -96,6 +97,8 @@ type Agent struct {
 
 	// bulletins are not yet offered.
 	bulletins []*bulletin
+	// remains is set once its devices are lost.
+	remains *remains
 
 	lease lease
 	pool  pool
@@ -168,6 +171,12 @@ func gatesOf(target *reprisev1.DeviceTarget) (gates []string) {
 func (a *Agent) Receive(from actor.Addr, msg any) {
 	if a.stopped {
 		return
+	} else if salvage, asked := msg.(Salvage); asked && a.remains == nil {
+		a.remains = &remains{agent: a, Salvage: salvage, asker: from, since: a.env.Uptime()}
+	}
+	if a.remains != nil {
+		a.remains.receive(from, msg)
+		return
 	}
 	a.watchForSleep()
 	if pause := a.env.Uptime() - a.watchedAt; a.inCharge && pause > doubtAfter {
@@ -235,6 +244,9 @@ func (a *Agent) control(request *reprisev1.ControlDeviceRequest) *meshpb.DeviceC
 // Flush implements actor.Actor.
 func (a *Agent) Flush() {
 	if a.stopped {
+		return
+	} else if a.remains != nil {
+		a.remains.flush()
 		return
 	}
 	// Until the first schedule, the clock may be far out, and the driver must not see it. Only its own schedule says which failures are news.

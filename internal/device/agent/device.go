@@ -165,7 +165,7 @@ func (a *Agent) runDevices() {
 	var progress Progress
 	if !congested {
 		progress = a.driver.Poll(now, reporter{a})
-		a.polled = progress.Through
+		a.polled, a.delivering = progress.Through, progress.Delivering
 	}
 	wake, outOfNews := now+model.Time(heartbeatInterval), a.OutOfNews()
 	if progress.Next != 0 {

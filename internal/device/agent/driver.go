@@ -120,6 +120,8 @@ type Progress struct {
 	// Next is when to poll again, or 0 if nothing is expected. It sets the size
 	// of a free-running device's batches.
 	Next model.Time
+	// Delivering says that a device has returned results which are yet to be reported.
+	Delivering bool
 }
 
 // WakeBy brings the next poll forward to that time, unless it is 0.

@@ -244,6 +244,7 @@ type scriptedDriver struct {
 
 	period, next time.Duration
 	holding      bool
+	delivering   bool
 	through      model.Time
 
 	started     []string
@@ -311,7 +312,7 @@ func (d *scriptedDriver) Poll(now model.Time, report agent.Reporter) agent.Progr
 			}
 		}
 	}
-	progress := agent.Progress{Through: d.through}
+	progress := agent.Progress{Through: d.through, Delivering: d.delivering || d.holding}
 	if len(d.running) > 0 || d.period > 0 {
 		progress.Next = now + model.Time(ms)
 	}

@@ -20,6 +20,9 @@ import (
 // departEvery paces its looks meanwhile.
 const departEvery = model.Time(5 * time.Millisecond)
 
+// journalPatience is what the journal gets after the commands' time. It gets more while it is saving their results.
+const journalPatience = time.Second
+
 // Leave asks an agent to hand over its windows because its process is to stop, and is sent back once it has, or cannot.
 type Leave struct {
 	// Patience is how long running commands may take. The device of one that outlasts it is not handed over, and its outcome is unknown.
@@ -88,6 +91,8 @@ func (a *Agent) depart() {
 	switch {
 	case d == nil:
 		return
+	case d.asker != nil && a.env.Uptime() >= max(d.deadline+journalPatience, a.outbox.resultsSavedAt+answerSilence):
+		a.env.Send(*d.asker, Leave{}) // A crash is just as safe.
 	case d.sent && a.lease.agreed:
 		if a.outbox.unsavedBytes() == 0 {
 			a.displace()
@@ -125,14 +130,14 @@ func (a *Agent) idleDevices() []*device {
 	})
 }
 
-// finishDevices draws up the handover, once each device has only its open window left, and no result of that.
+// finishDevices draws up the handover, once each device has only its open window left, and no result of that. A device that it keeps may still be passing some on.
 func (a *Agent) finishDevices(d *departure) {
 	unfinished := func(each *device) bool {
 		return !a.settled(each) || slices.ContainsFunc(each.begun, func(w *window) bool {
 			return w != each.acquired || !w.suspended || w.suspendedAt > a.polled || w.holdsItems()
 		})
 	}
-	if slices.ContainsFunc(d.devices, unfinished) {
+	if a.delivering || slices.ContainsFunc(d.devices, unfinished) {
 		return
 	}
 	d.handover = &journalpb.Handover{Devices: names(d.devices), Through: int64(min(a.gridTime, d.letGoAt))}

@@ -22,6 +22,8 @@ type outbox struct {
 	deferred bool
 	// hadResults says that a program may have something to reply to.
 	hadResults bool
+	// resultsSavedAt is the uptime of the latest acknowledgement of any.
+	resultsSavedAt time.Duration
 
 	// lines are in the order of their turns.
 	lines        []*line
@@ -136,6 +138,7 @@ func (o *outbox) collectSaved(saved func(w *Window, results int)) {
 		ticket, epoch := o.producer.Saved(model.LaneID(lane))
 		for len(s.unsaved) > 0 && s.unsaved[0].ticket <= ticket {
 			if first := s.unsaved[0]; first.window != nil {
+				o.resultsSavedAt = o.env.Uptime()
 				if results := first.window.acknowledge(first.offer); results > 0 {
 					saved(&first.window.Window, results)
 				}

@@ -190,6 +190,7 @@ func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 	progress := agent.Progress{Through: now}
 	d.reportLate(now, report, &progress)
 	for _, dev := range d.devices {
+		isRunning := dev.launched.Load() > 0 // A task may end without an outcome.
 		if dev.task != nil && dev.report(dev.task, report, &dev.announced) {
 			dev.abandon()
 		}
@@ -197,6 +198,7 @@ func (d *Driver) Poll(now model.Time, report agent.Reporter) agent.Progress {
 			dev.task.polledAt = now
 			dev.task.agentPulse.beat()
 			dev.task.runErrand(report)
+			progress.Delivering = progress.Delivering || isRunning && dev.task.Delivers()
 			progress.WakeBy(now + model.Time(PollInterval))
 		}
 		progress.WakeBy(dev.backAt)

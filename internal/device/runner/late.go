@@ -82,7 +82,7 @@ func (d *Driver) reportLate(now model.Time, report agent.Reporter, progress *age
 			l.task.cancel()
 			return true
 		}
-		progress.Through = min(progress.Through, l.inWindow())
+		progress.Through, progress.Delivering = min(progress.Through, l.inWindow()), progress.Delivering || l.task.Delivers()
 		progress.WakeBy(now + model.Time(PollInterval))
 		return false
 	})

@@ -175,7 +175,7 @@ func (a *apparatus) judge(logged map[string]*reprisev1.Command) (harms []string)
 				harm(id, "ran, but is not in the log")
 			case c.Value != nil && (s.results == nil || !strings.Contains(c.Value.GetJson(), s.results[i])):
 				harm(id, "has a result that is not its own")
-			case c.Value == nil && s.inTime && c.Error != "released" && c.Error != "job_ended":
+			case c.Value == nil && s.inTime && c.Error != "cancelled" && c.Error != "job_ended":
 				harm(id, "was returned in time, but the log has "+strconv.Quote(c.Error))
 			}
 			ran[id] = true

@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent import futures
 from contextlib import nullcontext
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -107,6 +108,12 @@ def _hasty(monkeypatch, tmp_path):
 )
 def test_no_circuit_gets_anothers_result(edit, wanted):
     assert spelled(BackendDevice("q", Vendor(edit))) == wanted
+
+
+def test_a_list_whose_job_fails_with_no_results_says_why():
+    (vendor := Vendor()).kind = partial(Job, success=False, status="the fridge is warm")
+    vendor.edit = lambda _: []
+    assert "fridge" in str(BackendDevice("q", vendor).run_together([command(0), command(1)])[0])
 
 
 def test_a_single_circuit_gets_no_result_that_names_another():
@@ -352,6 +359,33 @@ def test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone(
     with nullcontext() if is_forgotten else pytest.raises(RepriseError, match="may still run"):
         assert note.left() is None
     assert any(tmp_path.glob("*/*/*")) != is_forgotten
+
+
+@pytest.mark.parametrize("error", [QiskitError("no such job"), ConnectionError()])
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_only_an_outage_keeps_a_device_down_for_long(monkeypatch, tmp_path, error, comes_back):
+    def fail(_):
+        raise error
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    (vendor := Vendor()).retrieve_job = fail
+    (device := BackendDevice("q", vendor))._note.write(old := Job(vendor, "old"))
+    old.state = JobStatus.RUNNING
+    with pytest.raises(RepriseError, match="may still run"):
+        device.check()
+    for path in tmp_path.glob("*/*/*"):
+        os.utime(path, (time.time() - 60,) * 2)
+    outcome = (
+        pytest.raises(RepriseError, match="may still run") if isinstance(error, ConnectionError) else nullcontext()
+    )
+    with outcome:
+        device.check()
+    if comes_back:
+        vendor.retrieve_job, outcome = lambda _: old, nullcontext()
+    with outcome:
+        assert device.run(command(1)).shots == ["01"] * SHOTS
+        assert not any(tmp_path.glob("*/*/*"))
+    assert (old.state == JobStatus.CANCELLED) == comes_back
 
 
 def test_a_job_is_not_forgotten_for_an_error_that_passes():

@@ -185,6 +185,8 @@ class BackendDevice(provider.Device):
         if result.results and not found:
             self._may_list = False
             _log.warning("%s gives results that cannot be told apart, so it now gets single circuits", self.name)
+        if not result.results and not result.success:
+            return [QiskitError(str(result.status))] * len(prepared)
         outcomes = [_own(result, found, each) for each in commands]
         ran = [circuit for circuit, own in zip(prepared, outcomes, strict=True) if not isinstance(own, Exception)]
         self._precedents.ran(ran)

@@ -518,7 +518,9 @@ type Holding struct {
 	Incarnation uint64     `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Standbys    []*Standby `protobuf:"bytes,3,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	// A successor took over in the last seconds, so the former holder may have yet to show among the standbys.
-	Fresh         bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// Changes with each holder, drain and resume. It is 0 until the upgrade to semantics 7 is finalized.
+	Version       uint64 `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,13 @@ func (x *Holding) GetFresh() bool {
 		return x.Fresh
 	}
 	return false
+}
+
+func (x *Holding) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // A process that waits to take over an agent's devices.
@@ -829,6 +838,7 @@ type ChangeTopologyRequest struct {
 	AcceptLoss bool `protobuf:"varint,120,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// If set, a step is taken only from this version of the topology, so that a slow attempt cannot undo a later change.
 	// Begin with 0, and then give the topology_version of each response.
+	// While a request to drain, stop or resume an agent is pending, that is the version of the agent's Holding.
 	FromVersion   *uint64 `protobuf:"varint,121,opt,name=from_version,json=fromVersion,proto3,oneof" json:"from_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2208,12 +2218,13 @@ const file_reprise_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\xca\x01 \x03(\tR\bwarnings\x1aA\n" +
 	"\x13FilesAssumedMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb9\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd3\x02\n" +
 	"\aHolding\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.reprise.v1.Holding.StateR\x05state\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12/\n" +
 	"\bstandbys\x18\x03 \x03(\v2\x13.reprise.v1.StandbyR\bstandbys\x12\x14\n" +
-	"\x05fresh\x18\x04 \x01(\bR\x05fresh\"\x93\x01\n" +
+	"\x05fresh\x18\x04 \x01(\bR\x05fresh\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x06R\aversion\"\x93\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_OUTDATED\x10\x01\x12\x11\n" +

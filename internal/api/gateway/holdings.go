@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/core/rules"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
@@ -42,7 +44,7 @@ func (g *Gateway) addHoldings(ctx context.Context, status *reprisev1.GetClusterR
 }
 
 // stepAgent is stepTopology for a request that names an agent. A drain is of one process, and not of a name, so it changes no topology.
-func (g *Gateway) stepAgent(ctx context.Context, current *journalpb.Topology, drain *reshape.AgentDrain, status *reprisev1.GetClusterResponse) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
+func (g *Gateway) stepAgent(ctx context.Context, current *journalpb.Topology, drain *reshape.AgentDrain, status *reprisev1.GetClusterResponse, from *uint64) (*connect.Response[reprisev1.ChangeTopologyResponse], error) {
 	if drain.RestsOnAStandby(status) {
 		history.Sleep(ctx, model.StandbyLease)
 		if status, current = g.survey(ctx, true); current == nil {
@@ -53,15 +55,48 @@ func (g *Gateway) stepAgent(ctx context.Context, current *journalpb.Topology, dr
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	if agent, needs := drain.NeedsAGap(status); needs {
-		pending, err = g.openWindowOf(ctx, agent)
-	} else if ask != nil {
-		// An agent's drain is not in the topology, so no version covers it.
+	agent, needsAGap := drain.NeedsAGap(status)
+	version := reshape.HoldingOf(status, agent).GetVersion()
+	// The topology's own version says nothing of an agent, so a request with that names none.
+	isVersioned := version != 0 && from != nil && *from != current.Version
+	response := &reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}
+	control := &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: ask}}
+	switch {
+	case needsAGap:
+		response.Pending, err = g.openWindowOf(ctx, agent)
+	case ask == nil:
+	case !isVersioned:
 		if err = g.pauses.refuseHeldUp(ctx); err == nil {
-			err = g.control(ctx, &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: ask}})
+			err = g.control(ctx, control)
+		}
+	case *from != version:
+		response.Pending, response.Stale = "the request names another version of the agent's drain", true
+	default:
+		ask.Replaces = version
+		if err = g.control(ctx, control); err != nil {
+			return nil, err
+		}
+		// Another change may have been saved in this one's place. The next request finds out.
+		if version = g.nextVersion(ctx, current, status, agent); version != grid.VersionAfter(ask.Replaces, ask) {
+			response.Pending = cmp.Or(pending, "the change is being saved")
 		}
 	}
-	return respond(&reprisev1.ChangeTopologyResponse{TopologyVersion: current.Version, Pending: pending}, err)
+	if response.Pending != "" && from != nil && *from != current.Version && rules.InForce(current).NumbersDrains() {
+		response.TopologyVersion = version
+	}
+	return respond(response, err)
+}
+
+// nextVersion waits a while for that of an agent's Holding to change, and returns it.
+func (g *Gateway) nextVersion(ctx context.Context, topology *journalpb.Topology, status *reprisev1.GetClusterResponse, agent model.NodeID) uint64 {
+	const lookEvery = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	version := func() uint64 { return reshape.HoldingOf(status, agent).GetVersion() }
+	for before := version(); version() == before && ctx.Err() == nil; g.addHoldings(ctx, status, topology) {
+		history.Sleep(ctx, lookEvery)
+	}
+	return version()
 }
 
 // openWindowOf describes one that a restart of an agent would revoke, or returns "".

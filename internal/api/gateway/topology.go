@@ -56,7 +56,7 @@ func (g *Gateway) stepTopology(ctx context.Context, req *connect.Request[reprise
 		return nil, fmt.Errorf("%w of the control lane; see `reprise cluster`", producer.ErrNoMajority)
 	}
 	if drain := reshape.AgentDrainOf(req.Msg); drain != nil {
-		return g.stepAgent(ctx, current, drain, status)
+		return g.stepAgent(ctx, current, drain, status, req.Msg.FromVersion)
 	}
 	wanted, pending, err := g.planChange(current, status, req.Msg)
 	var expected *journalpb.Topology

@@ -54,6 +54,8 @@ func (c *Cell) decide(in *model.Input) {
 			c.succeed(d.Succession)
 		case *journalpb.Decision_Started:
 			c.stopAwaiting(d.Started)
+		case *journalpb.Decision_Orphaned:
+			c.orphaned(d.Orphaned)
 		case *journalpb.Decision_Missed:
 			c.missed(d.Missed)
 		case *journalpb.Decision_Settle:

@@ -60,12 +60,24 @@ func (r *reservation) mayHaveBegun(started *journalpb.Started) int {
 
 // failAtRestart ends the commands of a window that an agent's restart revokes.
 func (c *Cell) failAtRestart(r *reservation, started *journalpb.Started) {
+	c.failWithAgent(r, started, reprisev1.Reason_REASON_RESERVATION_REVOKED)
+}
+
+// orphaned ends those of one that has run out since its agent died.
+func (c *Cell) orphaned(o *journalpb.Orphaned) {
+	if r := c.current(o.Id); r != nil && r.state >= granted && r.state != revoked {
+		c.failWithAgent(r, o.Started, reprisev1.Reason_REASON_WINDOW_ENDED)
+	}
+}
+
+// failWithAgent gives a reason only to the commands that cannot have begun.
+func (c *Cell) failWithAgent(r *reservation, started *journalpb.Started, reason reprisev1.Reason) {
 	n := r.mayHaveBegun(started)
 	unbegun := r.commands[n:]
 	r.commands = r.commands[:n]
 	c.failCommands(r, reprisev1.Reason_REASON_OUTCOME_UNKNOWN)
 	r.commands = append(r.commands, unbegun...)
-	c.failCommands(r, reprisev1.Reason_REASON_RESERVATION_REVOKED)
+	c.failCommands(r, reason)
 }
 
 // stopAwaiting ends the commands of revoked windows, if their agent has died without beginning any.

@@ -46,6 +46,8 @@ type Agent struct {
 	State reprisev1.Holding_State
 	// Drain is nil unless it has been asked to hand over.
 	Drain *journalpb.AgentDrain
+	// Version is as in a Holding.
+	Version uint64
 	// InheritedAt is when it took over windows, or 0.
 	InheritedAt model.Time
 }
@@ -67,6 +69,7 @@ func (g *Grid) Agent(node model.NodeID) Agent {
 	}
 	known := Agent{
 		Node: node, Incarnation: a.incarnation, Up: a.deviceNames(false), Kept: a.kept(), State: g.holding(a), Drain: a.drain, InheritedAt: a.inheritedAt,
+		Version: g.versionOf(a),
 	}
 	if !a.gone() {
 		known.Provider = a.provider
@@ -361,5 +364,6 @@ func (g *Grid) revokeAtRestart(in *input, a *agent, start *journalpb.AgentStart,
 		g.revoke(f, lost, g.now())
 		f.started = nil
 		g.addLosers(in.ordinal, passed)
+		g.tellOrphaned(passed, a.lastWord(in.source, start))
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid/spans"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/core/versions"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -31,6 +33,8 @@ type hold struct {
 	quietAt    model.Time
 	quietEpoch model.Epoch
 	drain      *journalpb.AgentDrain
+	// version is the one that the latest drain or resume has given it, or 0.
+	version uint64
 	// leftBy is its Handover, which is also a fault, and handed names those devices in order.
 	leftBy uint64
 	handed []string
@@ -47,14 +51,14 @@ func (h *hold) save() *journalpb.GridHold {
 	}
 	return &journalpb.GridHold{
 		Terms: h.terms, QuietAt: int64(h.quietAt), QuietEpoch: uint64(h.quietEpoch), Drain: h.drain, LeftBy: h.leftBy, Devices: h.handed,
-		Windows: h.progress, InheritedAt: int64(h.inheritedAt), InheritedFrom: h.inheritedFrom,
+		Windows: h.progress, InheritedAt: int64(h.inheritedAt), InheritedFrom: h.inheritedFrom, Version: h.version,
 	}
 }
 
 func loadHold(h *journalpb.GridHold) hold {
 	return hold{
 		terms: h.GetTerms(), quietAt: model.Time(h.GetQuietAt()), quietEpoch: model.Epoch(h.GetQuietEpoch()), drain: h.GetDrain(), leftBy: h.GetLeftBy(),
-		handed: h.GetDevices(), progress: h.GetWindows(), inheritedAt: model.Time(h.GetInheritedAt()), inheritedFrom: h.GetInheritedFrom(),
+		handed: h.GetDevices(), progress: h.GetWindows(), inheritedAt: model.Time(h.GetInheritedAt()), inheritedFrom: h.GetInheritedFrom(), version: h.GetVersion(),
 	}
 }
 
@@ -127,10 +131,29 @@ func (g *Grid) noteQuiet(quiet *journalpb.AgentQuiet) {
 	}
 }
 
+// versionOf returns what a drain or resume of an agent must name, or 0 if the rules have no such versions.
+func (g *Grid) versionOf(a *agent) uint64 {
+	if !g.Rules().NumbersDrains() {
+		return 0
+	}
+	return cmp.Or(a.version, a.incarnation)
+}
+
+// VersionAfter returns that of an agent once a drain or resume has replaced one.
+func VersionAfter(version uint64, drain *journalpb.AgentDrain) uint64 {
+	return versions.Mark(strconv.FormatUint(version, 16), drain)
+}
+
 func (g *Grid) drainAgent(drain *journalpb.AgentDrain) {
 	a := g.holder(drain.Incarnation)
 	if a == nil || a.terms == nil || drain.ForSuccessor && a.drain != nil {
 		return
+	}
+	if version := g.versionOf(a); version != 0 {
+		if cmp.Or(drain.Replaces, version) != version {
+			return
+		}
+		a.version = VersionAfter(version, drain)
 	}
 	if a.drain = drain; drain.Lasts <= 0 {
 		a.drain = nil

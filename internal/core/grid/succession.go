@@ -74,6 +74,18 @@ func (g *Grid) tellSilenced(a *agent, started *journalpb.Started) {
 	}
 }
 
+// tellOrphaned passes it on for the windows that have run out since that incarnation last spoke, as nobody will close those.
+func (g *Grid) tellOrphaned(losses []loss, started *journalpb.Started) {
+	if started == nil || !g.Rules().AnswersOrphans() {
+		return
+	}
+	for _, l := range losses {
+		if p := g.parts[l.cell]; p != nil && l.missed {
+			g.tell(&journalpb.Decision{Kind: &journalpb.Decision_Orphaned{Orphaned: &journalpb.Orphaned{Id: l.id, Started: started}}}, p)
+		}
+	}
+}
+
 // tellSuccession names an agent to every part that holds a window on its devices, or shares one.
 // The results of those windows then wait for this epoch, before which their lanes would refuse them.
 func (g *Grid) tellSuccession(a *agent) {

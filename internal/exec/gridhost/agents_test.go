@@ -238,3 +238,28 @@ func TestAStandbyThatReachesOnlyAFollowerHearsThatTheDevicesAreFree(t *testing.T
 		t.Errorf("a follower answered %v", answers)
 	}
 }
+
+// The operator's drain has been called off, and the network then delivers a copy of it.
+func TestALateCopyOfADrainUndoesNoResume(t *testing.T) {
+	w, node := newWatched(), model.SourceNode(incarnation)
+	ask := func(lasts time.Duration) *journalpb.AgentDrain {
+		return &journalpb.AgentDrain{Incarnation: incarnation, Lasts: int64(lasts), Replaces: w.holdings().ByAgent[uint32(node)].Version}
+	}
+	want := func(drain *journalpb.AgentDrain, state reprisev1.Holding_State) {
+		t.Helper()
+		w.take(model.SourceOf(firstJournal, 0), &journalpb.Control{Kind: &journalpb.Control_AgentDrain{AgentDrain: drain}})
+		if w.pass(copies.TickEvery, nil); w.grid.Agent(node).State != state {
+			t.Fatalf("the agent is %v", w.grid.Agent(node).State)
+		}
+	}
+	drain := ask(time.Minute)
+	want(drain, reprisev1.Holding_STATE_DRAINING)
+	resume := ask(0)
+	want(resume, reprisev1.Holding_STATE_HOLDING)
+	want(drain, reprisev1.Holding_STATE_HOLDING)
+	overtaken := ask(time.Minute)
+	want(ask(0), reprisev1.Holding_STATE_HOLDING)
+	want(overtaken, reprisev1.Holding_STATE_HOLDING)
+	want(ask(time.Minute), reprisev1.Holding_STATE_DRAINING)
+	want(resume, reprisev1.Holding_STATE_DRAINING)
+}

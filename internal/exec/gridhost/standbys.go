@@ -147,7 +147,7 @@ func (h *Host) vacantFor(m *meshpb.StandBy, holder grid.Agent) bool {
 func (h *Host) holdings() *meshpb.Holdings {
 	all := &meshpb.Holdings{ByAgent: map[uint32]*reprisev1.Holding{}}
 	for _, a := range h.grid.Agents() {
-		holding := &reprisev1.Holding{State: a.State, Incarnation: a.Incarnation, Fresh: a.InheritedAt != 0 && h.seal.Time < a.InheritedAt+freshFor}
+		holding := &reprisev1.Holding{State: a.State, Incarnation: a.Incarnation, Version: a.Version, Fresh: a.InheritedAt != 0 && h.seal.Time < a.InheritedAt+freshFor}
 		for _, s := range h.standbysOf(a.Node) {
 			holding.Standbys = append(holding.Standbys, s.Standby)
 		}

@@ -281,7 +281,9 @@ type AgentDrain struct {
 	// For how many nanoseconds its windows then wait for a successor. 0 calls the drain off.
 	Lasts int64 `protobuf:"varint,2,opt,name=lasts,proto3" json:"lasts,omitempty"`
 	// Another process has asked for the devices, and no operator.
-	ForSuccessor  bool `protobuf:"varint,3,opt,name=for_successor,json=forSuccessor,proto3" json:"for_successor,omitempty"`
+	ForSuccessor bool `protobuf:"varint,3,opt,name=for_successor,json=forSuccessor,proto3" json:"for_successor,omitempty"`
+	// Unless this is 0, it does nothing if the agent's Holding has another version. Since semantics 7.
+	Replaces      uint64 `protobuf:"fixed64,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *AgentDrain) GetForSuccessor() bool {
 		return x.ForSuccessor
 	}
 	return false
+}
+
+func (x *AgentDrain) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 // An incarnation's last input. It has let go of these devices, and every command that it began on them has its outcome in the journal.
@@ -779,12 +788,13 @@ const file_reprise_journal_v1_agent_proto_rawDesc = "" +
 	"mayNotStop\".\n" +
 	"\n" +
 	"AgentQuiet\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"i\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x85\x01\n" +
 	"\n" +
 	"AgentDrain\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05lasts\x18\x02 \x01(\x03R\x05lasts\x12#\n" +
-	"\rfor_successor\x18\x03 \x01(\bR\fforSuccessor\"z\n" +
+	"\rfor_successor\x18\x03 \x01(\bR\fforSuccessor\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\x06R\breplaces\"z\n" +
 	"\bHandover\x12\x18\n" +
 	"\adevices\x18\x01 \x03(\tR\adevices\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12:\n" +

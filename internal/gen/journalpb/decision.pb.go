@@ -1723,6 +1723,7 @@ type Decision struct {
 	//	*Decision_Go
 	//	*Decision_Setback
 	//	*Decision_Lost
+	//	*Decision_Orphaned
 	//	*Decision_Brake
 	Kind isDecision_Kind `protobuf_oneof:"kind"`
 	// Who asked for a stop or a finish, if a client did. Since semantics 4.
@@ -1993,6 +1994,15 @@ func (x *Decision) GetLost() int64 {
 	return 0
 }
 
+func (x *Decision) GetOrphaned() *Orphaned {
+	if x != nil {
+		if x, ok := x.Kind.(*Decision_Orphaned); ok {
+			return x.Orphaned
+		}
+	}
+	return nil
+}
+
 func (x *Decision) GetBrake() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Decision_Brake); ok {
@@ -2130,6 +2140,10 @@ type Decision_Lost struct {
 	Lost int64 `protobuf:"varint,301,opt,name=lost,proto3,oneof"`
 }
 
+type Decision_Orphaned struct {
+	Orphaned *Orphaned `protobuf:"bytes,310,opt,name=orphaned,proto3,oneof"`
+}
+
 type Decision_Brake struct {
 	// The cell gets a brake, or has it renewed, or if this is false, released. Since semantics 7.
 	Brake bool `protobuf:"varint,420,opt,name=brake,proto3,oneof"`
@@ -2184,6 +2198,8 @@ func (*Decision_Go) isDecision_Kind() {}
 func (*Decision_Setback) isDecision_Kind() {}
 
 func (*Decision_Lost) isDecision_Kind() {}
+
+func (*Decision_Orphaned) isDecision_Kind() {}
 
 func (*Decision_Brake) isDecision_Kind() {}
 
@@ -3330,6 +3346,59 @@ func (x *Schedule) GetInheritedAt() int64 {
 	return 0
 }
 
+// A window has ended, and the process of its agent is known to have died without closing it. Since semantics 7.
+type Orphaned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Started       *Started               `protobuf:"bytes,2,opt,name=started,proto3" json:"started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Orphaned) Reset() {
+	*x = Orphaned{}
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Orphaned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Orphaned) ProtoMessage() {}
+
+func (x *Orphaned) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_journal_v1_decision_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Orphaned.ProtoReflect.Descriptor instead.
+func (*Orphaned) Descriptor() ([]byte, []int) {
+	return file_reprise_journal_v1_decision_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Orphaned) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Orphaned) GetStarted() *Started {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 var File_reprise_journal_v1_decision_proto protoreflect.FileDescriptor
 
 const file_reprise_journal_v1_decision_proto_rawDesc = "" +
@@ -3448,7 +3517,7 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x13.reprise.v1.PayloadR\x06result\x12'\n" +
 	"\x0funused_outcomes\x18\x03 \x01(\rR\x0eunusedOutcomes\"G\n" +
 	"\tDecisions\x12:\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xb0\b\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x1c.reprise.journal.v1.DecisionR\tdecisions\"\xed\b\n" +
 	"\bDecision\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x19.reprise.journal.v1.StartH\x00R\x05start\x127\n" +
 	"\agranted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.GrantedH\x00R\agranted\x127\n" +
@@ -3477,7 +3546,8 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\astarted\x18/ \x01(\v2\x1b.reprise.journal.v1.StartedH\x00R\astarted\x12\x10\n" +
 	"\x02go\x180 \x01(\bH\x00R\x02go\x120\n" +
 	"\asetback\x18\xac\x02 \x01(\x0e2\x13.reprise.v1.SetbackH\x00R\asetback\x12\x15\n" +
-	"\x04lost\x18\xad\x02 \x01(\x03H\x00R\x04lost\x12\x17\n" +
+	"\x04lost\x18\xad\x02 \x01(\x03H\x00R\x04lost\x12;\n" +
+	"\borphaned\x18\xb6\x02 \x01(\v2\x1c.reprise.journal.v1.OrphanedH\x00R\borphaned\x12\x17\n" +
 	"\x05brake\x18\xa4\x03 \x01(\bH\x00R\x05brake\x12*\n" +
 	"\x06author\x18F \x01(\v2\x12.reprise.v1.AuthorR\x06authorB\x06\n" +
 	"\x04kind\">\n" +
@@ -3578,7 +3648,10 @@ const file_reprise_journal_v1_decision_proto_rawDesc = "" +
 	"\x06agreed\x18\xc8\x01 \x01(\bR\x06agreed\x12\x1a\n" +
 	"\bquiet_at\x18\xc9\x01 \x01(\x03R\aquietAt\x125\n" +
 	"\x05drain\x18\xca\x01 \x01(\v2\x1e.reprise.journal.v1.AgentDrainR\x05drain\x12\"\n" +
-	"\finherited_at\x18\xcb\x01 \x01(\x03R\vinheritedAtB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
+	"\finherited_at\x18\xcb\x01 \x01(\x03R\vinheritedAt\"Q\n" +
+	"\bOrphaned\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
+	"\astarted\x18\x02 \x01(\v2\x1b.reprise.journal.v1.StartedR\astartedB8Z6github.com/reprise-grid/reprise/internal/gen/journalpbb\x06proto3"
 
 var (
 	file_reprise_journal_v1_decision_proto_rawDescOnce sync.Once
@@ -3592,7 +3665,7 @@ func file_reprise_journal_v1_decision_proto_rawDescGZIP() []byte {
 	return file_reprise_journal_v1_decision_proto_rawDescData
 }
 
-var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_reprise_journal_v1_decision_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*Requests)(nil),          // 0: reprise.journal.v1.Requests
 	(*Request)(nil),           // 1: reprise.journal.v1.Request
@@ -3628,20 +3701,21 @@ var file_reprise_journal_v1_decision_proto_goTypes = []any{
 	(*FaultNotice)(nil),       // 31: reprise.journal.v1.FaultNotice
 	(*Window)(nil),            // 32: reprise.journal.v1.Window
 	(*Schedule)(nil),          // 33: reprise.journal.v1.Schedule
-	(reprisev1.Domain)(0),     // 34: reprise.v1.Domain
-	(*reprisev1.Needs)(nil),   // 35: reprise.v1.Needs
-	(reprisev1.Reason)(0),     // 36: reprise.v1.Reason
-	(reprisev1.JobState)(0),   // 37: reprise.v1.JobState
-	(*reprisev1.Payload)(nil), // 38: reprise.v1.Payload
-	(*Started)(nil),           // 39: reprise.journal.v1.Started
-	(reprisev1.Setback)(0),    // 40: reprise.v1.Setback
-	(*reprisev1.Author)(nil),  // 41: reprise.v1.Author
-	(*reprisev1.JobSpec)(nil), // 42: reprise.v1.JobSpec
-	(*Program)(nil),           // 43: reprise.journal.v1.Program
-	(*Loan)(nil),              // 44: reprise.journal.v1.Loan
-	(reprisev1.Action)(0),     // 45: reprise.v1.Action
-	(*HandedWindow)(nil),      // 46: reprise.journal.v1.HandedWindow
-	(*AgentDrain)(nil),        // 47: reprise.journal.v1.AgentDrain
+	(*Orphaned)(nil),          // 34: reprise.journal.v1.Orphaned
+	(reprisev1.Domain)(0),     // 35: reprise.v1.Domain
+	(*reprisev1.Needs)(nil),   // 36: reprise.v1.Needs
+	(reprisev1.Reason)(0),     // 37: reprise.v1.Reason
+	(reprisev1.JobState)(0),   // 38: reprise.v1.JobState
+	(*reprisev1.Payload)(nil), // 39: reprise.v1.Payload
+	(*Started)(nil),           // 40: reprise.journal.v1.Started
+	(reprisev1.Setback)(0),    // 41: reprise.v1.Setback
+	(*reprisev1.Author)(nil),  // 42: reprise.v1.Author
+	(*reprisev1.JobSpec)(nil), // 43: reprise.v1.JobSpec
+	(*Program)(nil),           // 44: reprise.journal.v1.Program
+	(*Loan)(nil),              // 45: reprise.journal.v1.Loan
+	(reprisev1.Action)(0),     // 46: reprise.v1.Action
+	(*HandedWindow)(nil),      // 47: reprise.journal.v1.HandedWindow
+	(*AgentDrain)(nil),        // 48: reprise.journal.v1.AgentDrain
 }
 var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	1,  // 0: reprise.journal.v1.Requests.requests:type_name -> reprise.journal.v1.Request
@@ -3664,49 +3738,51 @@ var file_reprise_journal_v1_decision_proto_depIdxs = []int32{
 	2,  // 17: reprise.journal.v1.Request.waits:type_name -> reprise.journal.v1.Waits
 	7,  // 18: reprise.journal.v1.Lost.receipts:type_name -> reprise.journal.v1.Receipt
 	12, // 19: reprise.journal.v1.Together.books:type_name -> reprise.journal.v1.Book
-	34, // 20: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
+	35, // 20: reprise.journal.v1.Book.domain:type_name -> reprise.v1.Domain
 	14, // 21: reprise.journal.v1.Book.resume:type_name -> reprise.journal.v1.Resume
 	13, // 22: reprise.journal.v1.Book.queued:type_name -> reprise.journal.v1.Queued
-	35, // 23: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
-	36, // 24: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
-	37, // 25: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
-	38, // 26: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
+	36, // 23: reprise.journal.v1.Book.needs:type_name -> reprise.v1.Needs
+	37, // 24: reprise.journal.v1.Escalate.reason:type_name -> reprise.v1.Reason
+	38, // 25: reprise.journal.v1.Ended.state:type_name -> reprise.v1.JobState
+	39, // 26: reprise.journal.v1.Ended.result:type_name -> reprise.v1.Payload
 	20, // 27: reprise.journal.v1.Decisions.decisions:type_name -> reprise.journal.v1.Decision
 	23, // 28: reprise.journal.v1.Decision.start:type_name -> reprise.journal.v1.Start
 	26, // 29: reprise.journal.v1.Decision.granted:type_name -> reprise.journal.v1.Granted
 	29, // 30: reprise.journal.v1.Decision.refused:type_name -> reprise.journal.v1.Refused
 	30, // 31: reprise.journal.v1.Decision.waiting:type_name -> reprise.journal.v1.Waiting
 	31, // 32: reprise.journal.v1.Decision.fault:type_name -> reprise.journal.v1.FaultNotice
-	37, // 33: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
+	38, // 33: reprise.journal.v1.Decision.stop:type_name -> reprise.v1.JobState
 	27, // 34: reprise.journal.v1.Decision.moved:type_name -> reprise.journal.v1.Moved
 	28, // 35: reprise.journal.v1.Decision.shared:type_name -> reprise.journal.v1.Shared
 	21, // 36: reprise.journal.v1.Decision.succession:type_name -> reprise.journal.v1.Succession
 	22, // 37: reprise.journal.v1.Decision.slow:type_name -> reprise.journal.v1.Slow
-	39, // 38: reprise.journal.v1.Decision.started:type_name -> reprise.journal.v1.Started
-	40, // 39: reprise.journal.v1.Decision.setback:type_name -> reprise.v1.Setback
-	41, // 40: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
-	42, // 41: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
-	43, // 42: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
-	25, // 43: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
-	24, // 44: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
-	44, // 45: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
-	41, // 46: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
-	34, // 47: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
-	36, // 48: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
-	36, // 49: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
-	45, // 50: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
-	6,  // 51: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
-	3,  // 52: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
-	39, // 53: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
-	46, // 54: reprise.journal.v1.Window.handed:type_name -> reprise.journal.v1.HandedWindow
-	32, // 55: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
-	32, // 56: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
-	47, // 57: reprise.journal.v1.Schedule.drain:type_name -> reprise.journal.v1.AgentDrain
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	40, // 38: reprise.journal.v1.Decision.started:type_name -> reprise.journal.v1.Started
+	41, // 39: reprise.journal.v1.Decision.setback:type_name -> reprise.v1.Setback
+	34, // 40: reprise.journal.v1.Decision.orphaned:type_name -> reprise.journal.v1.Orphaned
+	42, // 41: reprise.journal.v1.Decision.author:type_name -> reprise.v1.Author
+	43, // 42: reprise.journal.v1.Start.spec:type_name -> reprise.v1.JobSpec
+	44, // 43: reprise.journal.v1.Start.program:type_name -> reprise.journal.v1.Program
+	25, // 44: reprise.journal.v1.Start.links:type_name -> reprise.journal.v1.Link
+	24, // 45: reprise.journal.v1.Start.program_from:type_name -> reprise.journal.v1.StartRef
+	45, // 46: reprise.journal.v1.Start.loan:type_name -> reprise.journal.v1.Loan
+	42, // 47: reprise.journal.v1.Start.author:type_name -> reprise.v1.Author
+	35, // 48: reprise.journal.v1.Granted.domain:type_name -> reprise.v1.Domain
+	37, // 49: reprise.journal.v1.Refused.reason:type_name -> reprise.v1.Reason
+	37, // 50: reprise.journal.v1.FaultNotice.reason:type_name -> reprise.v1.Reason
+	46, // 51: reprise.journal.v1.FaultNotice.action:type_name -> reprise.v1.Action
+	6,  // 52: reprise.journal.v1.FaultNotice.lost:type_name -> reprise.journal.v1.Lost
+	3,  // 53: reprise.journal.v1.FaultNotice.abort:type_name -> reprise.journal.v1.Abort
+	40, // 54: reprise.journal.v1.FaultNotice.started:type_name -> reprise.journal.v1.Started
+	47, // 55: reprise.journal.v1.Window.handed:type_name -> reprise.journal.v1.HandedWindow
+	32, // 56: reprise.journal.v1.Schedule.removed:type_name -> reprise.journal.v1.Window
+	32, // 57: reprise.journal.v1.Schedule.added:type_name -> reprise.journal.v1.Window
+	48, // 58: reprise.journal.v1.Schedule.drain:type_name -> reprise.journal.v1.AgentDrain
+	40, // 59: reprise.journal.v1.Orphaned.started:type_name -> reprise.journal.v1.Started
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_reprise_journal_v1_decision_proto_init() }
@@ -3768,6 +3844,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 		(*Decision_Go)(nil),
 		(*Decision_Setback)(nil),
 		(*Decision_Lost)(nil),
+		(*Decision_Orphaned)(nil),
 		(*Decision_Brake)(nil),
 	}
 	type x struct{}
@@ -3776,7 +3853,7 @@ func file_reprise_journal_v1_decision_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_journal_v1_decision_proto_rawDesc), len(file_reprise_journal_v1_decision_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,8 @@ func (w *walk) decision(in spot, body []byte, index int) (move, error) {
 		return w.end(rootInput, in.Epoch, "settle", "the grid asked which past windows need no more refunds")
 	case *journalpb.Decision_Started:
 		return w.end(rootInput, in.Epoch, "succession", "%v restarted, and had not begun the command", model.SourceNode(d.Started.Incarnation))
+	case *journalpb.Decision_Orphaned:
+		return w.end(rootInput, in.Epoch, "succession", "%v restarted after reservation %d had ended", model.SourceNode(d.Orphaned.Started.GetIncarnation()), d.Orphaned.Id)
 	case *journalpb.Decision_Succession:
 		return w.end(rootInput, in.Epoch, "succession", "%v took over the devices of %s", model.NodeID(d.Succession.Agent), d.Succession.Provider)
 	case *journalpb.Decision_Survey:

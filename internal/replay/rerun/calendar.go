@@ -169,6 +169,9 @@ func (p *part) applies(d *journalpb.Decision) bool {
 	if started := cmp.Or(d.GetStarted(), d.GetFault().GetStarted()); started != nil {
 		started.ThroughEpoch = uint64(p.startedThrough(model.SourceNode(started.Incarnation)))
 	}
+	if o := d.GetOrphaned(); o.GetStarted() != nil {
+		o.Started.ThroughEpoch = uint64(p.begunThrough(o.Id))
+	}
 	if fault := d.GetFault(); fault != nil && len(fault.Revoked) > 0 {
 		foreign := func(id uint64) bool { return !p.twin(id) }
 		fault.Revoked, fault.Kept = slices.DeleteFunc(fault.Revoked, foreign), slices.DeleteFunc(fault.Kept, foreign)
@@ -204,6 +207,16 @@ func (p *part) startedThrough(agent model.NodeID) (through model.Epoch) {
 		recorded := p.recorded.windows[m.recorded.reservation]
 		unbegun := m.recorded.failure == reprisev1.Reason_REASON_RESERVATION_REVOKED || recorded == nil || recorded.revocation == nil
 		if w := p.windows[m.asked.reservation]; !unbegun && w != nil && model.NodeID(w.granted.GetAgent()) == agent {
+			through = max(through, m.sentIn)
+		}
+	}
+	return through
+}
+
+// begunThrough is that for one window, which ran out after its agent's death.
+func (p *part) begunThrough(window uint64) (through model.Epoch) {
+	for _, m := range p.open {
+		if m.asked.reservation == window && m.recorded.failure != reprisev1.Reason_REASON_WINDOW_ENDED {
 			through = max(through, m.sentIn)
 		}
 	}

@@ -206,7 +206,8 @@ func (p *recordedPart) noteDevice(d device, met *reprisev1.Needs) {
 
 // windowOf returns the one request that a decision is about.
 func windowOf(d *journalpb.Decision) (id uint64, ok bool) {
-	id = cmp.Or(d.GetGranted().GetId(), d.GetRefused().GetId(), d.GetWaiting().GetId(), d.GetMoved().GetId(), d.GetOffer(), d.GetReturned(), d.GetMissed())
+	id = cmp.Or(d.GetGranted().GetId(), d.GetRefused().GetId(), d.GetWaiting().GetId(), d.GetMoved().GetId(), d.GetOffer(), d.GetReturned(), d.GetMissed(),
+		d.GetOrphaned().GetId())
 	return id, id != 0
 }
 

@@ -247,8 +247,10 @@ func (dev *device) carryOut(c *Command) ([]byte, error) {
 	}
 	// Unless each shot came with its settings, any of them may have been taken just now.
 	if c.row == nil && (!c.Stream || c.streamed == 0) {
-		if latest := dev.status.Load().settings; !bytes.Equal(latest, c.settings) {
-			t.SetLaterSettings(latest)
+		if latest := dev.status.Load(); !bytes.Equal(latest.settings, c.settings) {
+			t.SetLaterSettings(latest.settings)
+		} else if latest.changes != under.changes { // They have changed back.
+			t.SetLaterSettings(latest.previous)
 		}
 	} else if !dev.Streams || c.streamed == 0 {
 		c.renewSettings()

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -75,6 +76,9 @@ type device struct {
 type status struct {
 	target   *reprisev1.DeviceTarget
 	settings []byte
+	// The settings have changed so many times, last from previous.
+	changes  uint64
+	previous []byte
 }
 
 func checkDevices(devices []Device) error {
@@ -230,6 +234,10 @@ func (dev *device) check(ctx context.Context) bool {
 	case err != nil:
 		dev.fail(err)
 	default:
+		before := dev.status.Load()
+		if latest.changes, latest.previous = before.changes, before.previous; !bytes.Equal(latest.settings, before.settings) {
+			latest.changes, latest.previous = before.changes+1, before.settings
+		}
 		dev.status.Store(latest)
 		dev.unwell.Store(nil)
 	}

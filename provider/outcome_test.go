@@ -107,3 +107,17 @@ func TestShotsThatComeTogetherAreFollowedByTheSettingsThatCameMeanwhile(t *testi
 func TestAnOutcomeWithoutShotsHasTheSettingsThatCameMeanwhile(t *testing.T) {
 	expect(t, recalibrated(0), "0.0", "1.0", "2.0")
 }
+
+func TestAnOutcomeShowsSettingsThatChangedAndChangedBack(t *testing.T) {
+	var bias atomic.Int64
+	expect(t, Device{
+		Check: func(context.Context) (Status, error) { return Status{Settings: float64(bias.Load())}, nil },
+		Run: func(context.Context, *Command) (any, error) {
+			for _, next := range []int64{1, 0} {
+				bias.Store(next)
+				time.Sleep(3 * checkInterval / 2)
+			}
+			return 2.0, nil
+		},
+	}, "0.0", "1.0", "2.0")
+}

@@ -43,6 +43,7 @@ type hold struct {
 	// It took those over at inheritedAt, and inheritedFrom was then leftBy.
 	inheritedAt   model.Time
 	inheritedFrom uint64
+	gaps          gaps
 }
 
 func (h *hold) save() *journalpb.GridHold {
@@ -51,14 +52,14 @@ func (h *hold) save() *journalpb.GridHold {
 	}
 	return &journalpb.GridHold{
 		Terms: h.terms, QuietAt: int64(h.quietAt), QuietEpoch: uint64(h.quietEpoch), Drain: h.drain, LeftBy: h.leftBy, Devices: h.handed,
-		Windows: h.progress, InheritedAt: int64(h.inheritedAt), InheritedFrom: h.inheritedFrom, Version: h.version,
+		Windows: h.progress, InheritedAt: int64(h.inheritedAt), InheritedFrom: h.inheritedFrom, Version: h.version, Gaps: h.gaps,
 	}
 }
 
 func loadHold(h *journalpb.GridHold) hold {
 	return hold{
 		terms: h.GetTerms(), quietAt: model.Time(h.GetQuietAt()), quietEpoch: model.Epoch(h.GetQuietEpoch()), drain: h.GetDrain(), leftBy: h.GetLeftBy(),
-		handed: h.GetDevices(), progress: h.GetWindows(), inheritedAt: model.Time(h.GetInheritedAt()), inheritedFrom: h.GetInheritedFrom(), version: h.GetVersion(),
+		handed: h.GetDevices(), progress: h.GetWindows(), inheritedAt: model.Time(h.GetInheritedAt()), inheritedFrom: h.GetInheritedFrom(), version: h.GetVersion(), gaps: h.GetGaps(),
 	}
 }
 
@@ -183,7 +184,9 @@ func (g *Grid) handOver(id uint64, a *agent, handover *journalpb.Handover) repri
 	if a.terms == nil || a.leftBy != 0 {
 		return reprisev1.Reason_REASON_MALFORMED
 	}
-	a.leftBy, a.progress = id, nil
+	if a.leftBy, a.progress = id, nil; g.Rules().CountsNoGapAsUse() {
+		a.gaps = a.gaps.opened(g.now())
+	}
 	for _, d := range devices {
 		a.handed = append(a.handed, d.name)
 	}
@@ -257,6 +260,9 @@ func (h *hold) forgetHandover() { h.handed, h.progress = nil, nil }
 // takeOver returns the hold of an incarnation that starts now, and tells it of the windows that it inherits.
 func (g *Grid) takeOver(a *agent, terms *journalpb.Terms) hold {
 	next := hold{terms: terms}
+	if terms != nil { // Without those, a hold is not saved.
+		next.gaps = a.gaps.closed(g.now())
+	}
 	if len(a.handed) == 0 {
 		return next
 	}

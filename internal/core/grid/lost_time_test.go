@@ -1,8 +1,10 @@
 package grid_test
 
 import (
+	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
@@ -41,5 +43,22 @@ func TestABookingThatNeedsVeryOldRefundsIsTheHeirOfTheirFaults(t *testing.T) {
 	known := slices.DeleteFunc(outcome.Faults, func(f *reprisev1.Fault) bool { return !slices.Contains(f.Heirs, jobs+1) })
 	if heirOf := len(known) + len(outcome.LateHeirs); heirOf != jobs {
 		t.Errorf("it is the heir of %d faults, not %d", heirOf, jobs)
+	}
+}
+
+// Her window works for a second, and waits 20 for a successor.
+func TestAWaitThatIsRefundedCountsAsNoUse(t *testing.T) {
+	log := play(t, `> agent 1 agent_start{provider:"p" devices{name:"p/0" domain:DOMAIN_QUANTUM} terms{}}; submit ada
+> cell 1 book{id:1 device:"p/0" duration:60s}
+> 1s
+> agent 1 handover{devices:"p/0" through:1s windows{cell:1 id:1 next_command:2 idle_since:1s}}
+> 20s
+> agent 1.1 agent_start{provider:"p" devices{name:"p/0" domain:DOMAIN_QUANTUM} terms{}}
+> cell 1 release{ids:1}
+> cell 1 book{id:2 device:"p/0" duration:1s queued{since:21s}}
+`, true)
+	use, err := time.ParseDuration(regexp.MustCompile(`researcher_use=(\S+)`).FindStringSubmatch(log)[1])
+	if must(t, err); use > 2*time.Second {
+		t.Errorf("her use is %v", use)
 	}
 }

@@ -194,7 +194,7 @@ func (g *Grid) countUse(r *reservation) {
 	if r.kept || r.waits && r.kind != turn || !g.Rules().QueuesFairly() {
 		return
 	}
-	j, used := r.part.job, r.Within(spans.Span{End: g.now()}).Length()
+	j, used := r.part.job, r.device.agent.gaps.outside(r.Within(spans.Span{End: g.now()}))
 	if r.kind == turn {
 		g.order.EndTurn(g.payingUser(r), r.Start, r.Length(), max(used, leastTurn))
 	} else if used > 0 {

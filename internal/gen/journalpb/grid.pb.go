@@ -1074,7 +1074,9 @@ type GridHold struct {
 	InheritedAt   int64           `protobuf:"varint,8,opt,name=inherited_at,json=inheritedAt,proto3" json:"inherited_at,omitempty"`
 	InheritedFrom uint64          `protobuf:"varint,9,opt,name=inherited_from,json=inheritedFrom,proto3" json:"inherited_from,omitempty"`
 	// The version that the latest AgentDrain has given it, or 0.
-	Version       uint64 `protobuf:"fixed64,10,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"fixed64,10,opt,name=version,proto3" json:"version,omitempty"`
+	// The start and end of each of the agent's latest waits for a successor.
+	Gaps          []int64 `protobuf:"varint,11,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1179,13 @@ func (x *GridHold) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *GridHold) GetGaps() []int64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 type GridDevice struct {
@@ -2700,7 +2709,7 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\n" +
 	"slow_until\x18\n" +
 	" \x01(\x03R\tslowUntil\x121\n" +
-	"\x04hold\x18\xc8\x01 \x01(\v2\x1c.reprise.journal.v1.GridHoldR\x04hold\"\x80\x03\n" +
+	"\x04hold\x18\xc8\x01 \x01(\v2\x1c.reprise.journal.v1.GridHoldR\x04hold\"\x94\x03\n" +
 	"\bGridHold\x12/\n" +
 	"\x05terms\x18\x01 \x01(\v2\x19.reprise.journal.v1.TermsR\x05terms\x12\x19\n" +
 	"\bquiet_at\x18\x02 \x01(\x03R\aquietAt\x12\x1f\n" +
@@ -2713,7 +2722,8 @@ const file_reprise_journal_v1_grid_proto_rawDesc = "" +
 	"\finherited_at\x18\b \x01(\x03R\vinheritedAt\x12%\n" +
 	"\x0einherited_from\x18\t \x01(\x04R\rinheritedFrom\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x06R\aversion\"\xb9\a\n" +
+	" \x01(\x06R\aversion\x12\x12\n" +
+	"\x04gaps\x18\v \x03(\x03R\x04gaps\"\xb9\a\n" +
 	"\n" +
 	"GridDevice\x12(\n" +
 	"\x0fabandoned_until\x18\xc8\x01 \x01(\x03R\x0eabandonedUntil\x12\x18\n" +

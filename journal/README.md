@@ -109,6 +109,7 @@ from, and *early trials* are the measurements behind it.
 | [agent](agent.md) | One driver interface, late results, and commands that run at most once |
 | [leases](leases.md) | Giving each window to one incarnation of an agent, so that no command runs twice or late |
 | [handover](handover.md) | Draining an agent, its standby, and how long each waits before it drives a device |
+| [equipment-check](equipment-check.md) | Judging devices by their own record, in the simulator and the audit |
 | [provider-kits](provider-kits.md) | Kits for providers, an agent for Qiskit backends, and devices that describe themselves |
 | [native-gates](native-gates.md) | How a vendor's own gates reach its device unchanged |
 | [isolated-simulators](isolated-simulators.md) | Why simulators run in a process that can be killed |

@@ -8,14 +8,15 @@ The command got `window_ended`, not `outcome_unknown`, so its session sent it ag
 **Cause.** The kit gives no outcome to a command whose provider has died, and relies on the agent's end to make it unknown. The fix kept the agent alive for up to a minute, to save the results that it already had.
 Meanwhile it closed windows as usual. A closed window has no running command, so its device also looked idle, and was handed over.
 
-**Fix.** That saving is taken out, and kept as [a patch](../experiments/saving-after-a-providers-death.patch). An agent ends with its provider, as in a crash.
-So its successor no longer waits for its folder, and no other job's window passes unused while it lingers.
+**Fix.** At first that saving was taken out. It is now back under one rule: to the cluster, the agent has crashed, and only results go on, as if a slow link had held them.
+So it sends no heartbeat, follows no schedule, closes no window and hands over nothing. It drops any error that the death itself may have caused. That is a separate receiver (`agent/remains.go`), so no later change to the live agent can act after the death.
 
 | Rejected | Why |
 |---|---|
-| The agent closes no window and hands over nothing while it saves | To the grid it would still be a live agent without devices, so others' windows would pass unused. Each rule that relies on its end would need checking, and this saving had been mended twice already. |
+| A live agent that closes no window and hands over nothing while it saves | To the grid it would still be there, so others' windows would pass unused. Each rule that relies on its end would need checking. |
 | Answer the running commands as unknown | The devices would still look idle to a drain. |
+| Save nothing | Up to a whole list is lost, and paid for again. |
 
-**Test.** `TestAnAgentWhoseDevicesAreLostIsAskedForNothing`.
+**Tests.** `TestAnAgentWhoseDevicesAreLostSavesWhatTheyHaveReturned`, `TestAnAgentWhoseDevicesAreLostClosesNoWindowAndHandsOverNothing`, and the deaths in [the equipment's check](../equipment-check.md).
 
-**Cost.** Results that a provider has returned, and that are not yet saved when it dies, are lost: up to a whole list. Their commands get `outcome_unknown`. That is the lesser harm, since the owner is told, and decides whether they run again.
+**Cost.** The agent stays while results are being saved, for 14 s at most, and a restart in the same folder waits for it. What the provider had not yet written to the pipe dies with it.

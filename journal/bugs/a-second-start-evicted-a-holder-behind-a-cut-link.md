@@ -6,6 +6,8 @@
 
 **Cause.** The leader tells a newcomer how long the holder has been silent, and counts only the heartbeats that reach itself. After a second of that, the newcomer takes over.
 
-**Fix.** None yet. What the followers have heard should count too, as it does before an outage is reported.
+**Fix.** What the followers have heard counts too. The leader asks them after half a second of silence, so their answers are in before the second is over. A new leader tells no newcomer of a silence until it has asked twice.
 
-**Test.** `TestAHolderThatAFollowerHearsIsNotCalledSilent` is marked as a known bug.
+**Tests.** `TestAHolderThatAFollowerHearsIsNotCalledSilent`, `TestANewLeaderAsksTheOthersBeforeItCallsAHolderSilent`.
+
+**Cost.** Just after an election, a restart may wait half a second longer.

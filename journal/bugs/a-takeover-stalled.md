@@ -13,10 +13,8 @@
 
 **Cause.** Nothing withdrew a successor's wish. A standby is silent between its turn and its start. Only the leader answered standbys. It sent the time only directly, and a new agent follows no schedule without that. And an agent tested its links only in lanes to which it had lately sent something.
 
-**Fix.** The leader calls off a successor's drain once no process that asks for it is heard. Windows wait 35 s for a standby that has been told to take over, once for each handover or new limit: at first each call renewed that, and an independent tester (a model) hid an outage for good with a standby that kept dying. A follower whose epochs advance tells a standby that the devices are free, once that has asked in vain for 2 s.
+**Fix.** The leader calls off a successor's drain once no process that asks for it is heard. Windows wait for a standby [while it says that it is starting](a-dying-standby-hid-an-outage.md). A follower whose epochs advance tells a standby that the devices are free, once that has asked in vain for 2 s.
 It says nothing else: it may not hear the holder, and a process that insists would evict that one. The grid still judges each claim.
 The time now goes through the follower that stands in, and silence counts anew for each incarnation. An agent also tests its links to the lane of each idle window.
 
-**Tests.** `TestADrainForASuccessorEndsWhenThatHasGone`, `TestWindowsWaitForTheFirstCheckOfASuccessorThatHasBeenCalled`, `TestASuccessorThatKeepsDyingIsAwaitedOnceUnderEachLimit`, `TestAStandbyThatReachesOnlyAFollowerHearsThatTheDevicesAreFree`, `TestAnAgentIsToldTheTimeThroughAFollower`, `TestASuccessorIsNotBlamedForTheSilenceBeforeItsStart`, `TestAnAgentAsksAfterTheLaneOfAWindowThatHasNoCommands`.
-
-**Cost.** If a standby dies between its turn and its start, the windows are revoked after up to 40 s instead of 14.
+**Tests.** `TestADrainForASuccessorEndsWhenThatHasGone`, `TestWindowsWaitForTheFirstCheckOfASuccessorThatHasBeenCalled`, `TestAStandbyThatReachesOnlyAFollowerHearsThatTheDevicesAreFree`, `TestAnAgentIsToldTheTimeThroughAFollower`, `TestASuccessorIsNotBlamedForTheSilenceBeforeItsStart`, `TestAnAgentAsksAfterTheLaneOfAWindowThatHasNoCommands`.

@@ -12,7 +12,7 @@ An isolated device that returned a million shots just before its window's end lo
 - An outage is held back until its windows' answers are saved, or none has been for 3 s in which the grid was heard. It goes sooner if another window of its devices is about to end, which would be charged and get no fault. An independent tester (a model) found both of those conditions missing. Later news of the same devices waits behind it. It keeps its own time, so refunds count from the failure.
 - A device that has returned is told to stop only once nobody would hear it.
 
-Saving results after a provider's death [let a command run twice](a-dead-providers-agent-let-a-command-run-twice.md), and was taken out. Those are still lost.
+An agent that is stopped hands over only once its devices have passed on what they have returned. It waits while the journal takes results, for 14 s at most. One whose provider has died [saves them too](a-dead-providers-agent-let-a-command-run-twice.md).
 
 | Rejected | Why |
 |---|---|
@@ -20,6 +20,6 @@ Saving results after a provider's death [let a command run twice](a-dead-provide
 | Report the idle devices first | One outage would be two faults, and a later window on the same device would still pass. |
 | Offer the outage just after the last result | They go to different lanes, and large results wait in line. |
 
-**Tests.** `TestResultsThatWereReturnedGoBeforeAnOutage`, `TestAnOutageDoesNotWaitForEverForResults`, `TestAnOutageIsReportedBeforeAnotherWindowPassesUnused`, `TestAnOutageWaitsForResultsThroughAStall`, `TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead`.
+**Tests.** `TestAnAgentThatIsStoppedHandsOverOnlyOnceReturnedResultsAreSaved`, `TestResultsThatWereReturnedGoBeforeAnOutage`, `TestAnOutageDoesNotWaitForEverForResults`, `TestAnOutageIsReportedBeforeAnotherWindowPassesUnused`, `TestAnOutageWaitsForResultsThroughAStall`, `TestADeviceThatHasReturnedIsNotStoppedAndAllOfItsLinesAreRead`.
 
 **Cost.** The grid hears of such an outage later, by the time that the results take. If another window is about to end meanwhile, the results that are not yet saved are lost.

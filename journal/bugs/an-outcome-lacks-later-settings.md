@@ -17,6 +17,6 @@ A command that streams nothing is one message, which had room for one text. From
 | A result ahead of the outcome | A program that streams nothing would find a stray message. |
 | An item of its own, which reads as the settings of window 0 | Chosen. Earlier rules pass over a window that does not exist, so an agent need not know the rules, or a job's language. |
 
-**Limit.** Without streamed shots, the kit looks at a command's start and end. Settings that came and went between are not seen.
+**Limit.** The outcome has room for one text. If the settings have changed back by its end, that is the last which differed. A change that no check sees is not shown.
 
-**Test.** `TestShotsThatComeTogetherAreFollowedByTheSettingsThatCameMeanwhile`, `TestAnOutcomeWithoutShotsHasTheSettingsThatCameMeanwhile`, and for replays, reruns and continuations under each semantics, `TestAnOutcomeHasTheSettingsThatCameWhileItsCommandRan`.
+**Test.** `TestAnOutcomeShowsSettingsThatChangedAndChangedBack`, `TestShotsThatComeTogetherAreFollowedByTheSettingsThatCameMeanwhile`, `TestAnOutcomeWithoutShotsHasTheSettingsThatCameMeanwhile`, and for replays, reruns and continuations under each semantics, `TestAnOutcomeHasTheSettingsThatCameWhileItsCommandRan`.

@@ -9,13 +9,13 @@ A sweep of 3 s was charged 10 s, because it had waited for news between two rows
 
 **Fix.** Whenever a drain's wait ends without a handover, the agent reports how long the window's next command has waited. A command notes for how long it was not allowed to start work, and the lapse reports that.
 
-**The queue's count is not fixed.** Subtracting a granted window's refunded stretches from its use cleared the case, but broke containment in the simulator's seed 8: without one fault, a job outside its scope changed. Whether a window is still granted, and some of its refunds, depend on faults, and the queue's order must not. It needs a count of its own that is blind.
+**The queue's count took two tries.** Subtracting a granted window's refunded stretches from its use cleared the case, but broke containment in the simulator's seed 8: without one fault, a job outside its scope changed. Whether a window is still granted, and some of its refunds, depend on faults, and the queue's order must not. From semantics 7, the grid keeps each agent's last 16 gaps between a handover and the next start, and subtracts those. They follow from the agent's inputs alone. Other refunded time still counts as use.
 
 | Rejected | Why |
 |---|---|
 | Let the other devices work until the long command ends | Each could begin another long one, so a drain might never end. |
 | Refund every idle window during a drain | A job with no command waiting has lost nothing, and should not be in a fault's scope. |
 
-**Tests.** `TestTimeThatADeviceIdlesForADrainWhichIsCalledOffIsReported`, `TestAWindowThatEndsDuringADrainHasLostWhatItsCommandWaited`, `TestTimeThatARunningCommandWaitsForNewsIsReported`.
+**Tests.** `TestAWaitThatIsRefundedCountsAsNoUse`, `TestTimeThatADeviceIdlesForADrainWhichIsCalledOffIsReported`, `TestAWindowThatEndsDuringADrainHasLostWhatItsCommandWaited`, `TestTimeThatARunningCommandWaitsForNewsIsReported`.
 
 **Cost.** Each such window raises a fault of its own.

@@ -100,6 +100,4 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [timeline-probe.patch](timeline-probe.patch) is no design, but a probe for `95c7dac7`. Its `probe.py` prints routes, stages, cores and collections for each tenth of a second of a benchmark, as in [where-short-jobs-wait](../where-short-jobs-wait.md).
 
-[saving-after-a-providers-death.patch](saving-after-a-providers-death.patch) keeps an agent alive to save its dead provider's results. It [let a command run twice](../bugs/a-dead-providers-agent-let-a-command-run-twice.md), and applies to the commit that added it.
-
 [tail-at-a-stop.patch](tail-at-a-stop.patch) has each replica archive its log as it stops. It [saves a lane whose machines are shut down](../stalled-lanes.md#what-is-still-lost), but not one that is killed, and applies to the commit that added it.

@@ -178,7 +178,11 @@ func (m *machine) standBy() {
 func (m *machine) hold(turn *agent.Turn) {
 	m.endTurn()
 	m.turn, m.driver = turn, newDriver(m.world, 0, rand.New(rand.NewPCG(m.env.Rand().Uint64(), 0)))
-	m.holder = agent.Start{Turn: *turn}.New(turnEnv{m.env, m, m.life}, m.world.topology, m.driver)
+	start, driver := agent.Start{Turn: *turn, StopsWithin: m.world.stopsWithin}, agent.Driver(m.driver)
+	if m.world.equip != nil {
+		driver = m.world.equip(m.driver)
+	}
+	m.holder = start.New(turnEnv{m.env, m, m.life}, m.world.topology, driver)
 	m.driver.outOfNews, m.driver.machine = m.holder.OutOfNews, m
 }
 

@@ -53,6 +53,9 @@ type world struct {
 	// rivals are the machines of the first agent, if it has several. rivalled has it so whatever the seed, and unrivalled not.
 	rivals               *rivals
 	rivalled, unrivalled bool
+	// equip, if set, puts other equipment behind each of their drivers, which stopsWithin so long.
+	equip       func(*driver) agent.Driver
+	stopsWithin time.Duration
 	// managers has each worker's latest.
 	managers map[model.NodeID]*worker.Manager
 	// forgetful are the minority of journal nodes whose disks may lose confirmed writes.

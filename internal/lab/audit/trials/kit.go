@@ -22,6 +22,12 @@ import (
 
 // fickle sends batches of circuits ahead. It withdraws some, gives up some windows with commands under way, and lets others run out.
 const fickle = `
+def outcome():
+    while True:
+        m = recv()
+        if m.kind in ("result", "timeout"):
+            return m
+
 def operate(args):
     state = [args["seed"]]
     def pick(*choices):
@@ -37,10 +43,11 @@ def operate(args):
             if whim:
                 sleep(pick(0.02, 0.1, 0.3))
             if whim == "withdraws":
-                run(window, "", withdraws = True)
+                run(window, "", withdraws = True, wait = False)
+                count += 1
             if whim == "releases":
                 release(window)
-            outcomes = [recv() for n in range(count)]
+            outcomes = [outcome() for n in range(count)]
             if whim == "releases" or outcomes[-1].error not in (None, "", "device_error"):
                 break
         release(window)

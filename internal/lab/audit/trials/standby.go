@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/operator"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/device/agent"
@@ -86,6 +87,7 @@ func (s *Standby) Try(ctx context.Context, r *trace.Recorder) {
 	}
 	cluster := operator.Cluster{API: s.api}
 	harmless := []mishap{
+		{"a drain that a resume has overtaken", false, func(int) error { return s.drainLate(ctx) }},
 		{"a drain", true, func(int) error { return cluster.Drain(ctx, theAgent, 0) }},
 		{"a restart after may-stop", true, func(holder int) error {
 			if err := s.restart(ctx, 1-holder, true); err != nil { // It was drained.
@@ -170,6 +172,22 @@ func (s *Standby) runAgent(ctx context.Context, i int, standby bool) error {
 		options.Dial[config.ID(j.Name)] = s.injector.Route(linkOf(i), config.ID(j.Name), j.Mesh)
 	}
 	return node.Run(ctx, options)
+}
+
+// drainLate prepares a drain as a client would, and sends it only after a resume.
+func (s *Standby) drainLate(ctx context.Context) error {
+	drain := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Drain{Drain: &reprisev1.DrainNode{Node: theAgent.String()}}, FromVersion: new(uint64)}
+	refused := func() error {
+		response, err := client.CallSlow(ctx, s.api, time.Second, client.API.ChangeTopology, drain)
+		if err == nil && !response.Stale {
+			return fmt.Errorf("a drain from version %x was answered with %v", drain.GetFromVersion(), response)
+		} else if err == nil {
+			drain.FromVersion = &response.TopologyVersion
+		}
+		return err
+	}
+	resume := &reprisev1.ChangeTopologyRequest{Change: &reprisev1.ChangeTopologyRequest_Resume{Resume: theAgent.String()}}
+	return errors.Join(load.Await(ctx, refused), operator.Cluster{API: s.api}.Change(ctx, resume), refused())
 }
 
 func (s *Standby) isolate(ctx context.Context, i int, length time.Duration) error {

@@ -36,6 +36,8 @@ type ReplicaMessage struct {
 	DiskFull  bool  `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The sender has used most of its reserve too.
 	DiskExhausted bool `protobuf:"varint,30,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
+	// It counts as full only by the room that it keeps for a checkpoint.
+	DiskPaused bool `protobuf:"varint,410,opt,name=disk_paused,json=diskPaused,proto3" json:"disk_paused,omitempty"`
 	// A write of the sender's has waited for so long that nobody should wait for the next.
 	DiskStuck bool `protobuf:"varint,31,opt,name=disk_stuck,json=diskStuck,proto3" json:"disk_stuck,omitempty"`
 	// From a leader: the time until its next heartbeat.
@@ -150,6 +152,13 @@ func (x *ReplicaMessage) GetDiskFull() bool {
 func (x *ReplicaMessage) GetDiskExhausted() bool {
 	if x != nil {
 		return x.DiskExhausted
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetDiskPaused() bool {
+	if x != nil {
+		return x.DiskPaused
 	}
 	return false
 }
@@ -1305,7 +1314,7 @@ var File_reprise_mesh_v1_replica_proto protoreflect.FileDescriptor
 
 const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\x8d\b\n" +
+	"\x1dreprise/mesh/v1/replica.proto\x12\x0freprise.mesh.v1\x1a\x1creprise/journal/v1/wal.proto\"\xaf\b\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bfrom_run\x18\x01 \x01(\x06R\afromRun\x12\x15\n" +
 	"\x06to_run\x18\x02 \x01(\x06R\x05toRun\x12\x14\n" +
@@ -1314,7 +1323,9 @@ const file_reprise_mesh_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"disk_delay\x18\x05 \x01(\x03R\tdiskDelay\x12\x1b\n" +
 	"\tdisk_full\x18\x06 \x01(\bR\bdiskFull\x12%\n" +
-	"\x0edisk_exhausted\x18\x1e \x01(\bR\rdiskExhausted\x12\x1d\n" +
+	"\x0edisk_exhausted\x18\x1e \x01(\bR\rdiskExhausted\x12 \n" +
+	"\vdisk_paused\x18\x9a\x03 \x01(\bR\n" +
+	"diskPaused\x12\x1d\n" +
 	"\n" +
 	"disk_stuck\x18\x1f \x01(\bR\tdiskStuck\x12\x12\n" +
 	"\x04beat\x18\a \x01(\x03R\x04beat\x12'\n" +

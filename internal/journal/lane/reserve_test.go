@@ -96,3 +96,22 @@ func TestAFullLaneTakesACheckpointThatIsLargerThanItsRation(t *testing.T) {
 		t.Fatal("the full lane has no checkpoint to compact behind, though its reserve has room for one")
 	}
 }
+
+func TestALaneThatKeepsRoomForACheckpointTakesWhatItsCellsSend(t *testing.T) {
+	sim, grid, lane := fullLane(t)
+	self := model.NodeOf(model.Journal, 1)
+	offer := func(in model.Input) {
+		grid.Send(actor.Addr{Node: self, Port: actor.LanePort(0)}, &meshpb.Offer{Id: 1, Inputs: in.Append(nil)})
+		sim.Run(time.Second)
+	}
+	sim.Node(self).Disk().SetCapacity(32 << 20)
+	lane.log.Store.SetUnsaved(1 << 30)
+	sim.Run(time.Second)
+	before := lane.log.Ledger.Inputs
+	offer(model.Input{Kind: model.KindControl, Source: model.SourceOf(self, 0), Body: model.Marshal(&journalpb.Control{Kind: &journalpb.Control_Finish{Finish: 1}})})
+	body := model.Marshal(new(journalpb.Requests{Requests: []*journalpb.Request{{Kind: &journalpb.Request_Ended{Ended: new(journalpb.Ended)}}}}))
+	offer(model.Input{Kind: model.KindCrossing, Source: uint64(model.CellOf(1, 0, 1)), Seq: 1, Epoch: lane.log.Ledger.Seal.Epoch, Check: model.Checksum(body), Body: body})
+	if books := lane.log.Ledger; books.Inputs != before || books.Crossings != 1 {
+		t.Errorf("it has taken %d inputs of users, and %d crossings", books.Inputs-before, books.Crossings)
+	}
+}

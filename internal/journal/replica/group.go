@@ -403,10 +403,16 @@ func (g *Group) Current() bool { return g.guard.proven && g.applied >= g.guard.f
 
 // Writable reports whether the node's disk has room, and on a leader, whether a majority's have.
 func (g *Group) Writable() bool {
-	if !g.config.Log.Writable() {
-		return false
-	}
+	return g.config.Log.Writable() && g.mostHaveRoom(func(p *peer) bool { return !p.full })
+}
+
+// AboveReserve is Writable, but counts the room that the disks keep for a checkpoint.
+func (g *Group) AboveReserve() bool {
+	return g.config.Log.AboveReserve() && g.mostHaveRoom(func(p *peer) bool { return !p.full || p.paused })
+}
+
+func (g *Group) mostHaveRoom(has func(*peer) bool) bool {
 	// A follower that is spared further entries cannot stand in for a silent one.
 	spared := slices.ContainsFunc(g.peers, func(p *peer) bool { return p.exhausted && isVoter(g.members, p.node) })
-	return g.role != raft.StateLeader || g.quorum(g.members, func(p *peer) bool { return !p.full && (!spared || g.following(p)) })
+	return g.role != raft.StateLeader || g.quorum(g.members, func(p *peer) bool { return has(p) && (!spared || g.following(p)) })
 }

@@ -32,6 +32,7 @@ type peer struct {
 	full, proven bool
 	founded      bool
 	exhausted    bool
+	paused       bool
 	stuck        bool
 
 	via         model.NodeID  // who passes on its messages, or 0
@@ -109,6 +110,7 @@ func (g *Group) headed(p *peer, m *meshpb.ReplicaMessage) *meshpb.ReplicaMessage
 
 func (g *Group) describe(m *meshpb.ReplicaMessage) {
 	m.FromRun, m.Stamp, m.Term, m.Proven = g.run, int64(g.now), g.term, g.guard.proven && !g.lostSuffix()
+	m.DiskPaused = !g.config.Log.Writable() && g.config.Log.AboveReserve()
 	m.Founded, m.DiskExhausted = g.guard.founded, g.config.Log.Exhausted()
 	m.Backlog, m.Lateness = int64(g.work.backlog.worst()), int64(g.vote.lateness.expected(g.now))
 	m.DiskDelay, m.DiskFull, m.DiskStuck = int64(g.diskDelay()), !g.config.Log.Writable(), g.diskStuck()
@@ -165,6 +167,7 @@ func (g *Group) receive(p *peer, m *meshpb.ReplicaMessage) {
 	}
 	p.heardAt, p.stamp, p.founded, p.lost = g.now, time.Duration(m.GetStamp()), m.GetFounded(), false
 	p.lateness, p.full, p.proven = time.Duration(m.GetLateness()), m.GetDiskFull(), m.GetProven()
+	p.paused = m.GetDiskPaused()
 	p.exhausted, p.stuck, p.closed = m.GetDiskExhausted(), m.GetDiskStuck(), false
 	g.measure(p, m)
 

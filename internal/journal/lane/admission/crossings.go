@@ -24,7 +24,7 @@ func (d *Desk) AdmitCrossings(crossings [][]byte) (n int) {
 		return 0
 	}
 	var in model.Input
-	for busy, full := false, !d.log.Raft.Writable(); n < len(crossings); n++ {
+	for busy, full := false, !d.log.Raft.Writable() && !d.log.Raft.AboveReserve(); n < len(crossings); n++ {
 		_, _ = in.Read(crossings[n])
 		verdict := d.writer.Streams.Judge(&in)
 		if verdict == ledger.Duplicate {

@@ -140,7 +140,7 @@ func (d *Desk) offered(from actor.Addr, m *meshpb.Offer) {
 	switch o.epoch, err = d.inspect(from.Node, o.inputs); {
 	case err != nil:
 		o.answer(d.send, &meshpb.OfferReply{Status: meshpb.OfferReply_STATUS_INVALID, Detail: err.Error()})
-	case !d.log.Raft.Writable() && !d.mayUseReserve(o.inputs):
+	case !d.log.Raft.Writable() && !d.passesPause(o.inputs) && !d.mayUseReserve(o.inputs):
 		o.answer(d.send, &meshpb.OfferReply{
 			Status: meshpb.OfferReply_STATUS_BUSY, Detail: "the journal's disks are full or failing; free some space. Jobs can still be cancelled",
 		})

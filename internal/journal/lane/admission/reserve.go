@@ -65,6 +65,17 @@ func isCancel(in *model.Input) bool {
 // Draining reports whether crossings are taken on full disks, so that a cancelled job can end.
 func (d *Desk) Draining() bool { return d.reserve.bytes > 0 && d.env.Uptime() < d.reserve.until }
 
+// passesPause reports whether inputs are taken while the disks keep their room for a checkpoint. Only users' wait:
+// a cell whose crossings did might never reach that checkpoint.
+func (d *Desk) passesPause(inputs []byte) bool {
+	for in := range model.Inputs(inputs) {
+		if in.Kind == model.KindClient || in.Kind == model.KindControl && model.SourceNode(in.Source).Role() == model.Journal {
+			return false
+		}
+	}
+	return d.log.Raft.AboveReserve()
+}
+
 // mayUseReserve reports whether inputs are taken although the disks are full.
 func (d *Desk) mayUseReserve(inputs []byte) bool {
 	r, crossings, chunks := &d.reserve, 0, int64(0)

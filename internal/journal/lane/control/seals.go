@@ -31,7 +31,7 @@ type sealDue struct{}
 
 func (c *Leader) sealIfDue() {
 	now, period := c.env.Uptime(), logbook.IdleEpoch
-	if c.busy(now) && c.log.Raft.Writable() && c.writer.Epoch-c.chain.epoch < maxUnchained {
+	if c.busy(now) && c.log.Raft.AboveReserve() && c.writer.Epoch-c.chain.epoch < maxUnchained {
 		period, c.changed = cmp.Or(c.settings.Epoch, logbook.DefaultEpoch), true
 	}
 	if due := c.sealedAt + period; now >= due && c.log.Raft.Pending() < maxUnsealed && c.trySeal() {

@@ -14,3 +14,4 @@ Nothing is journaled or sent, so a leader of this release does so before `finali
 **Tests.** `TestAnOwnerWithSeveralRequestsGetsTurnsAmongThoseWithOne`, `TestASingleRequestThatWillGetNoTurnIsRefusedAtOnce`, `TestSendersOfOneLargeRequestAtATimeGetNoMoreThanOneOfManySmall` and `TestEndlessNewcomersHoldNoLineStill`.
 
 **Cost.** A researcher with one request can now be refused in a crowd, where she waited up to 2 s. On two shared cores, her longest gap was 1 s, and 3% of refusals were still late, as the pace changed while they waited.
+In three of the audit's stampedes of starts on three crowded cores, others' longest stalls were 1,851, 445 and 827 ms, against 1,974, 786 and 730 before.

@@ -12,3 +12,4 @@ To remember it for each lane would have saved one offer, after the request was d
 **Test.** `TestOneLanesRefusalTurnsAwayNoOtherMessage`.
 
 **Cost.** A flood that ignores its times to retry is decoded, and its first piece is offered. Its rate bounds that, and [its connection stops being read](../backing-up-floods.md). A refusal for the rate still comes unread, and says that a repeat's outcome is unknown.
+In four of the audit's stampedes of messages on three crowded cores, lanes refused 12,700 requests where they had refused 1,500. Others' longest stalls were 2,004, 598, 565 and 503 ms, against 1,474, 534, 549 and 656. That is one run of each, and runs there differ by more.

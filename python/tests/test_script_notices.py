@@ -74,6 +74,17 @@ def test_a_file_that_a_program_finds_by_itself_is_named_only_to_the_user(client,
     assert ('["INCAR"]' in run.stderr) != recorded
 
 
+def test_another_run_that_copies_the_folder_does_not_pass_for_a_program(client, scripts):
+    (scripts.folder / "diary").write_text("1")
+    (scripts.folder / "other.py").touch()
+    source = "import time\nos.system('true'), (notes / 'began').touch()\n"
+    command = scripts.start(scripts.write(source + "while not (notes / 'go').exists(): time.sleep(0.05)"))
+    eventually((scripts.notes / "began").exists)
+    assert finished(scripts.start("other.py")).state == "succeeded"
+    (scripts.notes / "go").touch()
+    assert not confirmed(client.job(finished(command).job)).warnings
+
+
 def test_what_the_user_reads_beside_a_script_is_not_named(client, scripts):
     (scripts.folder / "diary").write_text("1")
     source = "import time\n(notes / 'began').touch()\nwhile not (notes / 'go').exists(): time.sleep(0.05)"

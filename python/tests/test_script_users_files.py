@@ -143,3 +143,14 @@ def test_a_resume_that_removes_a_repository_again_keeps_what_is_there_by_then(sc
         (scripts.folder / name / ".git/HEAD").write_text(name)
     scripts.to_the_end("import shutil; shutil.rmtree('prev'), os.rename('cur', 'prev'), client.devices(), crash()")
     assert [each.read_text() for each in scripts.folder.rglob("HEAD")] == ["cur"]
+
+
+@pytest.mark.parametrize("carry", [os.rename, shutil.copytree])
+def test_a_folder_that_is_carried_off_after_a_crash_has_the_files_that_the_job_removed(scripts, tmp_path, carry):
+    (scripts.folder / "inbox").mkdir()
+    for name in "123":
+        (scripts.folder / "inbox" / name).write_text(name)
+    source = "for name in (names := sorted(os.listdir('inbox'))): os.remove('inbox/' + name), stop()\nprint(*names)"
+    first = scripts.run(HEAD + source)
+    carry(scripts.folder, new := tmp_path / "new")
+    assert scripts.resume(first.job, new).lines == ["1 2 3"] and not [*new.glob("inbox/*")]

@@ -144,7 +144,9 @@ func (b *baseline) add(files listing) error {
 				return err
 			}
 			check := newCheck()
-			it.Size, err = io.CopyBuffer(io.MultiWriter(buffered, check), io.LimitReader(source, it.Size), scratch)
+			content, release := readUnseen(source, it.Size)
+			it.Size, err = io.CopyBuffer(io.MultiWriter(buffered, check), content, scratch)
+			release()
 			if err = cmp.Or(err, source.Close()); err != nil {
 				return err
 			}
@@ -155,6 +157,29 @@ func (b *baseline) add(files listing) error {
 		b.Files[name] = it
 	}
 	return cmp.Or(buffered.Flush(), pack.Sync())
+}
+
+// takeContents adds some of another baseline's files to the pack. Whoever unpacks one checks it.
+func (b *baseline) takeContents(other *baseline, names []string) error {
+	from, err := os.Open(other.pack())
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	pack, err := os.OpenFile(b.pack(), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	end, err := pack.Seek(0, io.SeekEnd)
+	for _, name := range names {
+		if kept := other.Kept[name]; err == nil && kept.Hash != "" {
+			var size int64
+			size, err = io.Copy(pack, io.NewSectionReader(from, kept.Offset, other.Files[name].Size))
+			b.Kept[name], end = copied{end, kept.Hash}, end+size
+		}
+	}
+	return cmp.Or(err, pack.Sync())
 }
 
 // hashNow is empty if the user's file cannot be read.

@@ -168,6 +168,15 @@ func (w *Workspace) keepToFirst(r *root, isKept bool) error {
 			delete(r.Kept, name)
 		}
 	}
+	supplied, err := w.supplyRemoved(r)
+	if err != nil {
+		return err
+	}
+	for _, name := range supplied {
+		for _, each := range w.namesOf(filepath.Join(r.Root, name)) {
+			delete(lacking, short(each))
+		}
+	}
 	if len(strangers)+len(r.Doubted) == 0 {
 		return nil
 	} else if renamed := lacking.among(strangers); renamed != nil && mayBeFirst {

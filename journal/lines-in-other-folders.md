@@ -30,10 +30,14 @@ The same bytes at the same place can then be a repeat or a new row, and only the
 | Cut the file back | Other jobs may be adding to it, as the members of an array do. |
 | Drop as many lines as were written | A script that skips finished work would lose its new rows. |
 | Copy every folder that the script writes to | It is known only at the first write, and may be a whole scratch disk. |
-| Only warn behind a link too, so that a log there stops nothing | A script that sums `out/rows.csv` would succeed with a wrong result. The warning is not in the job's status, and only a start's first 20 notes are shown. |
+| Only warn behind a link too | A script that sums `out/rows.csv` would succeed with a wrong result. |
+| Leave out only what repeats byte for byte, and only if the job has changed nothing else outside | A script that notes each of its starts in `../attempts` writes the same bytes as one that repeats a row, and means them. So may another member of its array. |
+| Stop for every outer file that is no log | That stops the same script, and each one that skips finished work. Both were right in every release. |
+
+The last two hold for [a continuation's rows](bugs/a-continuation-doubled-rows-in-silence.md) as well.
 
 ## Limits
 
 - A resume can add lines twice to a file outside its folders. It does not warn if steps or another program add to the file, if the cache is gone, or with `--in-place`.
 - If the script begins such a file anew, it lacks the lines of the steps that the resume skips.
-- A resume stops for a file behind a link that code outside steps adds to, even a log.
+- A resume stops for a file behind a link that code outside steps adds to, [unless that is a log](bugs/a-log-behind-a-link-stopped-a-resume.md).

@@ -33,6 +33,7 @@ const (
 	opFolder   = "folder"
 	opSystemV  = "sysv"
 	opProgram  = "program"
+	opRepeats  = "repeats"
 	opGiven    = "given"
 	opFile     = "file"
 	opPrompt   = "prompt"

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -46,6 +47,19 @@ func (n *notices) unnamed() bool {
 	n.say(record.UnnamedWarning)
 	n.link.post(logged(record.NoticesName, n.Notices))
 	return true
+}
+
+// repeats names a file in another folder to which a resume adds again. A rerun has no notices.
+func (n *notices) repeats(path string) {
+	if n == nil {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if path = fmt.Sprintf("%.300s", path); len(n.Repeated) < record.MaxNoticed && !slices.Contains(n.Repeated, path) {
+		n.Repeated = append(n.Repeated, path)
+		n.link.post(logged(record.NoticesName, n.Notices))
+	}
 }
 
 // awaits says why the script cannot start yet, or with "", that it waits no longer. A helper has no notices.

@@ -4,6 +4,7 @@ import os
 import tempfile
 
 import pytest
+from script_runs import confirmed
 
 TABLE = """
 import multiprocessing, threading
@@ -61,3 +62,30 @@ def test_a_resume_warns_of_rows_in_memory_too(scripts):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
         source = f"table = pathlib.Path({scratch!r}, 'rows'); add(1), client.devices(), crash()"
         assert "may repeat lines" in scripts.to_the_end(TABLE + source)[-1].stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "say"),
+    [
+        ("progress", "import logging; logging.basicConfig(filename='out/progress'); say = logging.warning"),
+        ("run.log", "def say(text): print(text, file=open('out/run.log', 'a'), flush=True)"),
+    ],
+)
+def test_a_log_behind_a_link_stops_no_resume(client, scripts, elsewhere, name, say):
+    (scripts.folder / "out").symlink_to(elsewhere)
+    last = scripts.to_the_end(f"{say}\nsay('begins'), client.devices(), crash(), say('ends')")[-1]
+    assert (elsewhere / name).read_text().endswith("ends\n") and "may repeat lines" in last.stderr
+    assert not confirmed(client.job(last.job)).warnings
+
+
+def test_but_no_result_rests_on_its_repeated_lines(scripts, elsewhere):
+    (scripts.folder / "out").symlink_to(elsewhere)
+    source = "print(1, file=open('out/run.log', 'a'), flush=True), client.devices(), crash()\n"
+    last = scripts.resume(scripts.run(source + "print(open('out/run.log').read())").job)
+    assert (last.state, last.lines) == ("interrupted", []) and "behind a link" in last.stderr
+
+
+def test_the_status_names_a_table_that_may_have_rows_twice(client, scripts):
+    job = scripts.to_the_end(TABLE + "add(1), client.devices(), crash()")[-1].job
+    (warning,) = confirmed(client.job(job)).warnings
+    assert f'{scripts.notes}/rows" may have lines twice' in warning

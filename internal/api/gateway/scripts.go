@@ -36,9 +36,8 @@ type scriptStates struct {
 	known *lru.Cache[uint64, scriptState]
 	looks singleflight.Group
 	// left has the warnings of each job's record.Left.
-	left *lru.Cache[uint64, []string]
-	// shared has the hashes of the files that all of a job's readers may read, as far as its log has been read.
-	shared *lru.Cache[jobKey, map[string]bool]
+	left   *lru.Cache[uint64, []string]
+	shared *lru.Cache[jobKey, sharedFiles]
 }
 
 type scriptState struct {
@@ -58,7 +57,7 @@ type scriptState struct {
 func newScriptStates() *scriptStates {
 	known, _ := lru.New[uint64, scriptState](liveJobs) // The size is positive.
 	left, _ := lru.New[uint64, []string](1 << 10)
-	shared, _ := lru.New[jobKey, map[string]bool](sharedJobs)
+	shared, _ := lru.New[jobKey, sharedFiles](sharedJobs)
 	return &scriptStates{known: known, left: left, shared: shared}
 }
 

@@ -26,6 +26,30 @@ type jobKey struct {
 	submitted time.Time
 }
 
+// sharedFiles has the hashes of the files that all of a job's readers may read, as far as its log has been read. It never changes.
+type sharedFiles struct {
+	hashes  map[string]bool
+	through uint64
+}
+
+// readShared goes on in a job's log from an earlier look.
+func (g *Gateway) readShared(ctx context.Context, job *reprisev1.Job, script *record.Manifest, last sharedFiles) (sharedFiles, error) {
+	if final(job) && last.through >= job.EndEpoch {
+		return last, nil
+	}
+	named, request := record.NewNamed(script), &reprisev1.LogsRequest{Job: job.Id, Kinds: []string{"telemetry"}}
+	if last.through > 0 {
+		request.FromEpoch = last.through + 1
+	}
+	err := g.readLogs(ctx, records.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
+		last.through = max(last.through, response.ThroughEpoch)
+		return named.Add(response)
+	})
+	maps.Copy(named.Read, named.Chosen)
+	maps.Copy(named.Read, last.hashes)
+	return sharedFiles{named.Read, last.through}, err
+}
+
 // mustBeShared fails if a job's file is for its owner and the operators alone, and the caller is neither.
 func (g *Gateway) mustBeShared(ctx context.Context, id uint64, sha256 string) error {
 	known, err := g.outline(ctx, id)
@@ -33,7 +57,8 @@ func (g *Gateway) mustBeShared(ctx context.Context, id uint64, sha256 string) er
 		return err
 	}
 	key := jobKey{id, known.submitted}
-	if shared, _ := g.scripts.shared.Get(key); shared[sha256] {
+	last, _ := g.scripts.shared.Get(key)
+	if last.hashes[sha256] {
 		return nil
 	}
 	job, err := g.wholeJob(ctx, id)
@@ -41,12 +66,10 @@ func (g *Gateway) mustBeShared(ctx context.Context, id uint64, sha256 string) er
 	if err != nil || script == nil || job.Spec.Hosting == nil || slices.ContainsFunc(script.Files, func(f record.File) bool { return f.SHA256 == sha256 }) {
 		return err
 	}
-	named := record.NewNamed(script)
-	if err := g.readLogs(ctx, records.Query{Request: &reprisev1.LogsRequest{Job: id, Kinds: []string{"telemetry"}}}, named.Add); err != nil {
+	if last, err = g.readShared(ctx, job, script, last); err != nil {
 		return err
 	}
-	maps.Copy(named.Read, named.Chosen)
-	if g.scripts.shared.Add(key, named.Read); named.Read[sha256] {
+	if g.scripts.shared.Add(key, last); last.hashes[sha256] {
 		return nil
 	} else if mayHaveLeft(job) {
 		left, err := g.readLeft(ctx, job)

@@ -164,7 +164,7 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 	if job.State == reprisev1.JobState_JOB_STATE_FAILED {
 		s.host.options.note("Helper job %d failed, so its remaining steps run here: %.200s", id, job.Error)
 	}
-	if w.Record, err = record.Read(ctx, s.link.api, job, job.EndEpoch); err != nil {
+	if w.Record, err = s.read(ctx, job); err != nil {
 		return w, s.doWithout(ctx, id, err)
 	}
 	if h.differs(w.Record) {
@@ -180,6 +180,25 @@ func (s *helpers) collect(ctx context.Context, h *helper) (*work, error) {
 		}
 	}
 	return w, nil
+}
+
+// read holds the helpers' lines in up to a quarter of the script's memory. Lines that the script prints itself take none.
+func (s *helpers) read(ctx context.Context, job *reprisev1.Job) (*record.Record, error) {
+	held, fits, weight := &s.host.held, true, int64(0)
+	r, err := record.ReadSifted(ctx, s.link.api, job, job.EndEpoch, func(line record.Line) bool {
+		if fits {
+			fits, weight = held.hold(line, s.host.options.Hosted.MemoryMiB<<20/4), weight+weightOf(line)
+		}
+		return fits
+	})
+	if err == nil && !fits {
+		err = errors.New("it has printed more than the script's memory has room for")
+	}
+	if err != nil {
+		held.bytes.Add(-weight)
+		return nil, err
+	}
+	return r, nil
 }
 
 // doWithout is for a helper's work that cannot be read, whether it is gone or only out of reach. The script can compute it itself.

@@ -34,6 +34,7 @@ const (
 	opSystemV  = "sysv"
 	opProgram  = "program"
 	opRepeats  = "repeats"
+	opScratch  = "scratch"
 	opGiven    = "given"
 	opFile     = "file"
 	opPrompt   = "prompt"

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/script/record"
@@ -112,3 +113,16 @@ func (x lineIndex) within(strand string) (lines []record.Line) {
 	}
 	return lines
 }
+
+// lineWeight is what a line takes in memory beside its texts.
+const lineWeight = 100
+
+// heldLines counts the logged lines that a runner holds to show them again, since they are part of its script's memory.
+type heldLines struct{ bytes atomic.Int64 }
+
+// hold counts a line, and reports whether all of them fit in so many bytes. With 0, any number does.
+func (h *heldLines) hold(line record.Line, room int64) bool {
+	return h.bytes.Add(weightOf(line)) <= room || room == 0
+}
+
+func weightOf(line record.Line) int64 { return int64(lineWeight + len(line.Text) + len(line.Strand)) }

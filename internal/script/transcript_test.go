@@ -119,3 +119,16 @@ func TestASkippedStepShowsItsOwnLinesInOrder(t *testing.T) {
 		t.Errorf("it shows the lines %s", got)
 	}
 }
+
+func TestLinesAreHeldOnlyWhileTheyFit(t *testing.T) {
+	var held heldLines
+	line, count := record.Line{Text: "\n"}, 0
+	for range 100_000 {
+		if held.hold(line, 1<<20) {
+			count++
+		}
+	}
+	if most := 1 << 20 / lineWeight; count == 0 || count > most || held.bytes.Load() <= 1<<20 {
+		t.Errorf("%d lines are held of at most %d, and %d bytes count against the limit", count, most, held.bytes.Load())
+	}
+}

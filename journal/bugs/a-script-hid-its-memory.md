@@ -8,6 +8,6 @@
 
 **Fix.** The runner reads a thread that lives, and adds the open files of `memfd_create`.
 
-**Test.** `test_a_script_that_cannot_finish_fails_and_says_why` in `python/tests/test_runners.py`.
+**Test.** `test_a_script_that_cannot_finish_fails_and_says_why` in `python/tests/test_runner_limits.py`.
 
 **Cost and limits.** Pipes, sockets' buffers, System V segments and files that are no longer open are still not counted.

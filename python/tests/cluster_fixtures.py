@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import ROOT, Cluster, LossyProxy
+from cluster import ROOT, Cluster, LossyProxy, Runner
 from script_runs import Scripts
 
 import reprise
@@ -86,3 +86,28 @@ def proxied(cluster, proxy, user, client):
     with reprise.connect(config, user=user) as proxied:
         proxied.devices()  # The TLS handshake is over, so the next bytes are an answer.
         yield proxied
+
+
+@pytest.fixture(scope="module")
+def grid(binary, tmp_path_factory):
+    own = Cluster(binary, tmp_path_factory.mktemp("runners") / "grid", runners=1)
+    yield own
+    own.stop()
+
+
+@pytest.fixture(scope="module")
+def runner(grid):
+    # The cluster's folder lies in one that scripts may read.
+    with Runner(grid, "runner-1", "--cores=4", "--memory=16G", PYTHONPATH=str(grid.folder.parent)) as started:
+        yield started
+
+
+@pytest.fixture
+def submit(grid, runner, tmp_path, monkeypatch):
+    monkeypatch.setenv("REPRISE_BINARY", str(grid.binary))
+
+    def submit(source, *args, client=grid.operator, **options):
+        (tmp_path / "trial.py").write_text(source)
+        return client.submit_script(tmp_path / "trial.py", args, **{"await_runner": True} | options)
+
+    return submit

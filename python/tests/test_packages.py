@@ -11,8 +11,8 @@ from pathlib import Path
 import httpx
 import pytest
 from cluster import PATIENCE_S, ROOT, Cluster, Runner, eventually
+from runner_tools import another_runner
 from script_runs import printed
-from test_runners import another_runner
 from wheels import Index, wheel
 
 import reprise

@@ -6,11 +6,10 @@ import shutil
 import subprocess
 import sys
 import venv
-from contextlib import suppress
 
-import psutil
 import pytest
-from cluster import PATIENCE_S, Cluster, Runner, eventually
+from cluster import PATIENCE_S, eventually
+from runner_tools import another_runner, processes_with, researcher
 
 import reprise
 
@@ -25,91 +24,6 @@ if os.fork() == 0:
 time.sleep(600)
 """
 
-WRITING = """
-import time
-for name in ("here", "/tmp/there", "/dev/shm/too"):
-    with open(name, "wb") as file:
-        file.writelines(bytes(1 << 20) for _ in range(50))
-time.sleep(5)
-"""
-
-HIDING = """
-import ctypes, os, threading, time
-def hold():
-    time.sleep(0.5)
-    held = b"x" * (200 << 20)
-    time.sleep(30)
-    os._exit(0)
-if os.fork() == 0:
-    threading.Thread(target=hold).start()
-    ctypes.CDLL(None).pthread_exit(None)
-os.wait()
-"""
-
-UNMAPPED = """
-import ctypes, os, time
-os.posix_fallocate(ctypes.CDLL(None).memfd_create(b"x", 0), 0, 200 << 20)
-time.sleep(30)
-"""
-
-DETACHED = """
-import ctypes, time
-libc = ctypes.CDLL(None)
-libc.shmat.restype = ctypes.c_void_p
-for _ in range(20):
-    ctypes.memset(at := libc.shmat(libc.shmget(0, 10 << 20, 0o600), None, 0), 1, 10 << 20)
-    libc.shmdt(ctypes.c_void_p(at))
-time.sleep(30)
-"""
-
-PIPING = """
-import fcntl, os, time
-for _ in range(40):
-    fcntl.fcntl(end := os.pipe()[1], fcntl.F_SETPIPE_SZ, 1 << 20)
-    os.write(end, bytes(1 << 20))
-time.sleep(30)
-"""
-
-SENDING = """
-import socket, time
-for end, _ in (pairs := [socket.socketpair() for _ in range(400)]):
-    end.send(bytes(1 << 20), socket.MSG_DONTWAIT)
-time.sleep(30)
-"""
-
-# It takes 47 MiB.
-NEARLY_FULL = """
-import reprise, time
-session = reprise.connect().session("analog")
-held = b"x" * ((47 << 20) - 1024 * int(open("/proc/self/status").read().split("RssAnon:")[1].split()[0]))
-"""
-
-EMITTING = """
-for _ in range(4000):
-    reprise.emit("text", "x" * 2000)
-time.sleep(5)
-"""
-
-MEASURING = """
-for _ in range(22):
-    session.submit([reprise.Command({"omega": [0], "duration": 0.1}, shots=1, label="x" * 500_000)]).result()
-time.sleep(5)
-"""
-
-ASKING = """
-import os, socket, time
-host = socket.socket(socket.AF_UNIX)
-host.connect(os.environ["REPRISE_SCRIPT_SOCKET"])
-host.sendall((200 << 20).to_bytes(4))
-time.sleep(5)
-"""
-
-LEAVING = """
-import os, reprise
-session = reprise.connect().session("analog")
-session.submit([{"omega": [0], "duration": 0.1}] * 5000, shots=1000)
-os._exit(0)
-"""
 
 COUNTING = """
 import reprise, sys
@@ -120,58 +34,13 @@ with reprise.connect().session("analog") as session:
         reprise.sleep(0.1)
 """
 
+
 # It continues the loop of COUNTING.
 HELD_BEFORE_THE_END = """
         import os, time
         while i == 45 and not os.path.exists(sys.argv[2]):
             time.sleep(0.05)
 """
-
-
-@pytest.fixture(scope="module")
-def grid(cluster, tmp_path_factory):
-    own = Cluster(cluster.binary, tmp_path_factory.mktemp("runners") / "grid", runners=1)
-    yield own
-    own.stop()
-
-
-@pytest.fixture(scope="module")
-def runner(grid):
-    # The cluster's folder lies in one that scripts may read.
-    with Runner(grid, "runner-1", "--cores=4", "--memory=16G", PYTHONPATH=str(grid.folder.parent)) as started:
-        yield started
-
-
-@pytest.fixture
-def submit(grid, runner, tmp_path, monkeypatch):
-    monkeypatch.setenv("REPRISE_BINARY", str(grid.binary))
-
-    def submit(source, *args, client=grid.operator, **options):
-        (tmp_path / "trial.py").write_text(source)
-        return client.submit_script(tmp_path / "trial.py", args, **{"await_runner": True} | options)
-
-    return submit
-
-
-def another_runner(grid, *flags, **environment):
-    name = grid.cli("cluster", "add-runner", "--dir", grid.folder).split()[1].rstrip(".")
-    (started,) = [each for each in processes_with(str(grid.folder / "reprise.toml")) if name in each.cmdline()]
-    started.terminate()
-    eventually(lambda: not started.is_running() or started.status() == "zombie")
-    return Runner(grid, name, *flags, **environment)
-
-
-def researcher(grid, name):
-    return reprise.connect(grid.config, user=name)
-
-
-def processes_with(argument):
-    found = []
-    psutil.process_iter.cache_clear()  # It would give an ended process for a new one with its id.
-    for each in psutil.process_iter():
-        with suppress(psutil.Error):
-            found += [each] * (argument in each.cmdline())
-    return found
 
 
 def test_a_script_gets_its_modules_inputs_and_arguments_and_replays(grid, submit, tmp_path):
@@ -216,47 +85,6 @@ for method, request in [
     job.result(PATIENCE_S)
     other.cancel()
     assert job.output() == "permission_denied\n" * 8
-
-
-@pytest.mark.parametrize(
-    ("source", "options", "error"),
-    [
-        ("import os, time\nos.fork()\nheld = b'x' * (80 << 20)\ntime.sleep(600)", {"memory": 150}, "memory limit"),
-        pytest.param(LEAVING, {"time": 3}, "time limit of 3s", id="leaving"),
-        pytest.param("#" * (1 << 20), {"memory": 1}, "memory limit of 1 MiB", id="large"),
-        (WRITING, {"memory": 150}, "memory limit"),
-        pytest.param(HIDING, {"memory": 150}, "memory limit", id="hiding"),
-        pytest.param(UNMAPPED, {"memory": 150}, "memory limit", id="unmapped"),
-        pytest.param(DETACHED, {"memory": 150}, "memory limit", id="detached"),
-        pytest.param(PIPING, {"memory": 55}, "memory limit", id="piping"),
-        pytest.param(SENDING, {"memory": 55}, "memory limit", id="sending"),
-        pytest.param(NEARLY_FULL + EMITTING, {"memory": 55}, "memory limit", id="emitting"),
-        pytest.param(NEARLY_FULL + MEASURING, {"memory": 55}, "memory limit", id="measuring"),
-        (ASKING, {"memory": 150}, "memory limit"),
-        ("import os\nos.posix_fallocate(os.open('x', os.O_CREAT | 1), 0, 200 << 20)", {"memory": 150}, "No space"),
-        ("import time\ntime.sleep(600)", {"time": 1}, "time limit of 1s"),
-        ("import os\nos.kill(os.getpid(), 9)", {}, "5 times in a row"),
-        ("import os, reprise\nx = os.urandom(8)\nreprise.step(lambda: x)()\nos.kill(os.getpid(), 9)", {}, "5 times in"),
-        ("raise ValueError('no')", {}, "ValueError: no"),
-        ("raise SystemExit(139)", {}, "exited with status 139"),
-        ("import os\nos._exit(137)", {}, "exited with status 137"),
-    ],
-)
-def test_a_script_that_cannot_finish_fails_and_says_why(submit, source, options, error):
-    status = submit(source, **options).wait(PATIENCE_S)
-    assert status.state == "failed" and error in status.error
-
-
-def test_empty_pipes_and_sockets_take_none_of_a_scripts_memory(submit):
-    source = "import os, socket, time\nheld = [(os.pipe(), socket.socketpair()) for _ in range(240)]\ntime.sleep(1)"
-    assert submit(source, memory=55).wait(PATIENCE_S).state == "succeeded"
-
-
-@pytest.mark.parametrize("needs", [{"cores": 9999}, {"memory": "99T"}, {"env": "misspelt"}])
-def test_a_script_that_no_runner_could_take_is_refused_at_once(submit, needs):
-    submit("").result(PATIENCE_S)
-    with pytest.raises(reprise.RepriseError, match="the cluster lacks a runner that"):
-        submit("", await_runner=False, **needs)
 
 
 def test_a_script_sees_nothing_that_lies_beside_its_python_or_that_its_runner_was_left(grid, submit, tmp_path):
@@ -360,21 +188,6 @@ def test_a_takeover_has_only_the_recorded_files(grid, submit, tmp_path):
     assert said.splitlines()[0] == "trial.py"
 
 
-def test_an_input_takes_none_of_a_scripts_memory(submit, tmp_path):
-    with (tmp_path / "large").open("wb") as large:
-        large.truncate(150 << 20)
-    source = "import reprise\nreprise.save('copy', __import__('pathlib').Path('large'))"
-    job = submit(source, inputs=[tmp_path / "large"], memory=100)
-    job.result(PATIENCE_S)
-    assert job.outputs.files["copy"].sha256 == job.script().files[1].sha256
-
-
-def test_a_mapped_input_takes_none_of_a_scripts_memory(submit, tmp_path):
-    (tmp_path / "large").write_bytes(b"x" * (150 << 20))
-    source = "import mmap, os, time\nheld = mmap.mmap(os.open('large', 0), 0, prot=1)\nheld.find(b'y'), time.sleep(0.5)"
-    submit(source, inputs=[tmp_path / "large"], memory=100).result(PATIENCE_S)
-
-
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_what_a_script_only_left_on_its_runner_is_not_shared(grid, submit, tmp_path, is_cancelled):
     source = "import reprise, time\nopen('a.cfg', 'w').write('secret'), reprise.save('fit', b'1'), print('saved')\n"
@@ -405,198 +218,6 @@ def test_a_script_is_shared_as_it_is_submitted(submit):
         PATIENCE_S
     )
     assert (status.shared_with, status.readable_by) == (("noor",), ("ada", "li"))
-
-
-def test_a_script_gets_no_more_processor_time_than_its_cores(submit):
-    source = """
-import os, time, reprise
-began = time.monotonic()
-for _ in range(4):
-    if os.fork() == 0:
-        while time.process_time() < 1:
-            pass
-        os._exit(0)
-for _ in range(4):
-    os.wait()
-reprise.set_result(time.monotonic() - began)
-"""
-    assert submit(source).result(PATIENCE_S) > 2.4  # It may save up one second, and overshoot by one look.
-
-
-MAPPING = """
-import os, random, sys, time, reprise
-with reprise.connect().session("analog") as session:
-    session.run({"omega": [0], "duration": 0.1}, shots=1)
-offset, sys.here, rng = reprise.step(os.urandom)(4).hex(), os.urandom(4).hex(), random.Random(1)
-print("before")
-reprise.tag(stage="mapping")
-
-def work(n):
-    print("working on", n)
-    reprise.emit("n", n)
-    reprise.save(f"part-{n}", [n])
-    time.sleep(float(sys.argv[1 + n]))
-    return n, offset, sys.here, rng.random(), random.random(), bytes(n * 50_000)
-
-done = reprise.map(work, range(len(sys.argv) - 1), shares=2)
-assert [each[:2] + (len(each[5]),) for each in done] == [(n, offset, n * 50_000) for n in range(len(done))]
-assert len({each[3] for each in done} | {each[4] for each in done}) == 2 * len(done)
-assert rng.random() == random.Random(1).random()
-reprise.set_result([each[2] == sys.here for each in done])
-"""
-
-
-def helper_of(grid, job):
-    found = eventually(lambda: [each for each in grid.operator.jobs() if each.name == f"helper of job {job.id}"])
-    return grid.operator.job(found[0].id)
-
-
-def test_mapped_steps_run_in_helpers_and_the_script_does_what_they_leave(grid, submit, monkeypatch):
-    monkeypatch.setenv("PATH", grid.environment["PATH"])
-    job = submit(MAPPING, 0, 12, 0, 2, client=researcher(grid, "mapper"))
-    helper = helper_of(grid, job)
-    eventually(lambda: "working on 3" in helper.output())
-    helper.cancel()
-    *first, last = job.result(PATIENCE_S)
-    assert (first, last) == ([True, True, False], helper.wait().state == "cancelled")
-    assert job.output().splitlines() == ["before", *(f"working on {n}" for n in range(4))]
-    assert dict(job.outputs) == {f"part-{n}": [n] for n in range(4)}
-    assert len(job.telemetry("n")) == 4
-    assert (job.status().tags, helper.status().tags) == ({"stage": "mapping"}, {})
-    assert (len(list(job.commands())), list(helper.commands())) == (1, [])
-    rerun = job.rerun()
-    assert (rerun.output, rerun.result) == (job.output(), [False] * 4)
-
-
-def test_a_map_needs_no_free_runner_and_its_steps_use_no_device(grid, submit):
-    job = submit(MAPPING, 0.5, 0, cores=4)
-    assert job.result(PATIENCE_S) == [True, True]
-    assert helper_of(grid, job).wait(PATIENCE_S).state in ("cancelled", "succeeded")
-    with pytest.raises(reprise.JobFailed, match="cannot use devices"):
-        submit("import reprise\nreprise.map(lambda _: reprise.connect().session(), [1, 2])").result(PATIENCE_S)
-
-
-LOCAL = """
-import os, sys, time, reprise
-SCALE = int(os.environ.get("SCALE", 1))
-while sys.argv[1] == "hangs" and SCALE == 1:
-    time.sleep(600)
-
-def scaled(n):
-    print("on a runner" if SCALE == 1 else "here")
-    while SCALE > 1 and not os.path.exists("go"):
-        time.sleep(0.05)
-    return n * SCALE
-
-print(reprise.map(scaled, [1, 2, 3, 4], shares=2, anywhere=True))
-"""
-
-
-@pytest.mark.parametrize("there", ["differs", "hangs"])
-def test_a_map_gives_the_scripts_own_results_whatever_its_helpers_lack(grid, runner, tmp_path, there):
-    (tmp_path / f"{there}.py").write_text(LOCAL)
-    command, environment = [grid.binary, "run", f"{there}.py", "--", there], grid.environment | {"SCALE": "10"}
-    with subprocess.Popen(command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True) as script:
-        try:
-            (job,) = eventually(lambda: [each for each in grid.operator.jobs() if each.name == there])
-            helper = helper_of(grid, job)
-            eventually(lambda: helper.script().incarnations if there == "hangs" else "on a runner" in helper.output())
-            (tmp_path / "go").touch()
-            assert script.communicate(timeout=PATIENCE_S)[0].splitlines() == ["here"] * 4 + ["[10, 20, 30, 40]"]
-        finally:
-            script.kill()
-
-
-AWAITED = """
-import os, time, reprise
-
-def work(n):
-    print("working on", n)
-    while not os.path.exists("go"):
-        time.sleep(0.05)
-    return n
-
-print(reprise.map(work, [0, 1], shares=2, anywhere=True))
-"""
-
-
-def test_a_script_stops_waiting_for_a_helper_that_is_cancelled(grid, runner, tmp_path):
-    (tmp_path / "awaited.py").write_text(AWAITED)
-    command = [grid.binary, "run", "awaited.py"]
-    with subprocess.Popen(command, cwd=tmp_path, env=grid.environment, stdout=subprocess.PIPE, text=True) as script:
-        try:
-            (job,) = eventually(lambda: [each for each in grid.operator.jobs() if each.name == "awaited"])
-            helper = helper_of(grid, job)
-            eventually(lambda: "working on 1" in helper.output())
-            (tmp_path / "go").touch()  # The helper's folder never gets one.
-            with pytest.raises(subprocess.TimeoutExpired):
-                script.wait(1)
-            helper.cancel()
-            assert script.communicate(timeout=PATIENCE_S)[0].splitlines() == ["working on 0", "working on 1", "[0, 1]"]
-        finally:
-            script.kill()
-
-
-# The script's first call waits until the helper has ended. Only compiled code reads the file.
-UNSEEN = """
-import ctypes, os, sys, time, reprise
-with open("scale", "w") as file:
-    file.write(os.urandom(8).hex() if sys.argv[1] == "differs" else "the same")
-sys.here = os.urandom(8).hex()
-
-def work(n):
-    libc, text = ctypes.CDLL(None), ctypes.create_string_buffer(20)
-    libc.read(libc.open(b"scale", 0), text, 20)
-    reprise.set_result(n)
-    reprise.save("last", {n: (n,)})
-    while n == 0 and libc.access(b"GO", 0):
-        time.sleep(0.05)
-    return text.value.decode(), sys.here
-
-found = reprise.map(work, range(2), shares=2)
-print([text == open("scale").read() for text, _ in found], [here == sys.here for _, here in found])
-"""
-
-
-@pytest.mark.parametrize("scale", ["is the same", "differs"])
-def test_a_helpers_call_counts_in_full_and_only_if_it_had_the_scripts_files(grid, submit, tmp_path, scale):
-    shown = grid.folder.parent / f"go {scale}"
-    job = submit(UNSEEN.replace("GO", str(shown)), scale)
-    helper_of(grid, job).wait(PATIENCE_S)
-    shown.touch()
-    assert (job.result(PATIENCE_S), dict(job.outputs)["last"]) == (1, {1: (1,)})
-    assert job.output().splitlines()[0] == f"[True, True] [True, {scale == 'differs'}]"
-
-
-SCRATCHING = """
-import ctypes, glob, time, reprise
-
-def part(n):
-    libc = ctypes.CDLL(None)
-    while n == 0 and libc.access(b"GO", 0):
-        time.sleep(0.05)
-    libc.close(libc.creat(b"/tmp/part-%d" % n, 0o600))
-
-reprise.map(part, range(2), shares=2)
-reprise.set_result(sorted(glob.glob("/tmp/part-*")))
-"""
-
-
-def test_a_helpers_call_that_leaves_scratch_files_runs_again(grid, submit):
-    shown = grid.folder.parent / "go scratch"
-    job = submit(SCRATCHING.replace("GO", str(shown)))
-    helper_of(grid, job).wait(PATIENCE_S)
-    shown.touch()
-    assert job.result(PATIENCE_S) == ["/tmp/part-0", "/tmp/part-1"]
-
-
-def test_a_map_outside_a_sandbox_gets_no_helpers_unasked(grid, runner, tmp_path):
-    (tmp_path / "alone.py").write_text("import reprise\nprint(reprise.map(abs, [-1, -2]))")
-    done = subprocess.run([grid.binary, "run", "alone.py"], cwd=tmp_path, env=grid.environment, capture_output=True)
-    assert done.stdout == b"[1, 2]\n" and b"gets no helpers, as compiled code" in done.stderr
-    job = done.stderr.split(b"--resume ")[1].split(b"`")[0]
-    again = subprocess.run([grid.binary, "rerun", job], cwd=tmp_path, env=grid.environment, capture_output=True)
-    assert again.stdout == done.stdout and b"helpers" not in again.stderr
 
 
 def test_an_item_of_any_length_reaches_its_script(grid, submit, tmp_path):

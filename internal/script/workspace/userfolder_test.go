@@ -16,7 +16,7 @@ var changesFiles = regexp.MustCompile(`^(os|unix|syscall)\.(Remove|Rename|Rmdir|
 
 // mayChange has the functions outside userfolder.go that make such calls, by what they change.
 var mayChange = map[string]string{
-	"the cache":                           "Open find keepSigns takeWord save add touch forgetSigns Forget takeOver cutLifeline lockPublishing lock isRunning",
+	"the cache":                           "Open find keepSigns takeWord save add takeContents touch forgetSigns Forget takeOver cutLifeline lockPublishing lock isRunning",
 	"a copy, before its script begins":    "fill build unpack dressFolders addStandIn",
 	"what Reprise itself put into a copy": "dropStandIns Unshare",
 	"what their callers name":             "writeCopy copyFile linkOrCopy setTime giveTo RemoveAll",

@@ -374,6 +374,8 @@ func (h *host) answerOfFiles(asked *request) (answer any, err error) {
 		return int(number), nil
 	case len(q.Paths) == 1 && asked.Name == "rmtree":
 		return nil, w.KeepShared(string(q.Paths[0]))
+	case len(q.Paths) == 1 && asked.Name == "own":
+		return nil, w.Own(string(q.Paths[0]))
 	case len(q.Paths) == 1 && asked.Name == "unshare":
 		return nil, w.Unshare(string(q.Paths[0]), q.Use)
 	case len(q.Paths) == 1 && asked.Name == "lend":

@@ -208,7 +208,8 @@ func (b *baseline) digest() string {
 
 // build makes the baseline again in a new folder. The user's has the files that are listed now.
 // Without a mount, a link into the user's folder is made to lead into the new one. It returns the large files that it lacks.
-func (b *baseline) build(folder string, now listing, isMounted bool) (lost []string, err error) {
+// borrow may take the place of a copy of one that cannot be linked, and says whether it has.
+func (b *baseline) build(folder string, now listing, isMounted bool, borrow func(name string) bool) (lost []string, err error) {
 	pack, err := os.Open(b.pack())
 	if err != nil {
 		return nil, err
@@ -242,7 +243,9 @@ func (b *baseline) build(folder string, now listing, isMounted bool) (lost []str
 		case now[name].hasSameData(it.Look) && (b.Unvouched[name].exists() || now[name].Mode != it.Mode):
 			err = copyFile(filepath.Join(b.Root, name), to, it.Look) // A change must not reach the user's.
 		case now[name].Look == it.Look:
-			err = linkOrCopy(filepath.Join(b.Root, name), to, it.Look)
+			if os.Link(filepath.Join(b.Root, name), to) != nil && !borrow(name) {
+				err = copyFile(filepath.Join(b.Root, name), to, it.Look)
+			}
 		case now[renamed[it.Inode]].hasSameData(it.Look):
 			err = copyFile(filepath.Join(b.Root, renamed[it.Inode]), to, it.Look) // The user may have meant to keep it from the script.
 		default:
@@ -320,7 +323,7 @@ func (b *baseline) prune() {
 		return
 	}
 	b.copy().discard(func(name string, it version) bool {
-		return it.hasSameData(b.Files[name].Look) || b.Shared[name] && it.Size == 0
+		return it.hasSameData(b.Files[name].Look) || it.Size == 0 && (b.Shared[name] || b.Files[name].Size >= leastBorrowedBytes && it.Modified == placeholderTime)
 	})
 	(&userFolder{top: b.Root}).tidy(b.Private)
 }

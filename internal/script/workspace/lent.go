@@ -49,29 +49,36 @@ func (w *Workspace) Unshare(path string, use Use) error {
 	} else if use == Empties && unix.Access(path, unix.W_OK) == nil {
 		look.Size = 0
 	}
+	it.Look = look
+	err := r.replaceFile(it.Inode, append(r.linked[it.Inode], name), path, it)
+	if delete(r.linked, it.Inode); use == Mentions {
+		err = nil
+	}
+	return errNoCopy(name, err)
+}
+
+// replaceFile puts one copy of a source under those of some names in a private copy that have an inode.
+func (r *root) replaceFile(inode uint64, names []string, source string, it version) error {
 	draft := r.Private + ".draft"
 	defer os.Remove(draft)
-	err := copyFile(path, draft, look)
+	err := copyFile(source, draft, it.Look)
 	_ = os.Lchown(draft, -1, int(it.Group)) // The user may not be in it.
-	for _, each := range append(r.linked[it.Inode], name) {
-		if to := filepath.Join(r.Private, each); err == nil && versionOf(to).Inode == it.Inode {
+	for _, each := range names {
+		if to := filepath.Join(r.Private, each); err == nil && versionOf(to).Inode == inode {
 			folder := versionOf(filepath.Dir(to))
 			shut := r.copy().open(filepath.Dir(each))
 			err = cmp.Or(os.Link(draft, draft+"2"), os.Rename(draft+"2", to))
 			shut()
 			setTime(filepath.Dir(to), folder.Modified)
 			for _, was := range []listing{r.given, r.built} {
-				if then := was[each]; then.Inode == it.Inode {
+				if then := was[each]; then.Inode == inode {
 					then.Inode, then.Changed = versionOf(to).Inode, versionOf(to).Changed
 					was[each] = then
 				}
 			}
 		}
 	}
-	if delete(r.linked, it.Inode); use == Mentions {
-		err = nil
-	}
-	return errNoCopy(name, err)
+	return err
 }
 
 func errNoCopy(name string, cause error) error {

@@ -67,7 +67,7 @@ func (w *Workspace) compareAll(r *root) (m *merge, err error) {
 	m.names = slices.Concat(m.final.names(), m.theirs.names())
 	slices.Sort(m.names)
 	m.names = slices.DeleteFunc(slices.Compact(m.names), func(name string) bool {
-		return name == "." || m.final[name].Mode == fs.ModeIrregular || m.theirs[name].Mode == fs.ModeIrregular
+		return name == "." || r.borrowed[name].exists() || m.final[name].Mode == fs.ModeIrregular || m.theirs[name].Mode == fs.ModeIrregular
 	})
 	for _, name := range m.names {
 		m.changed[name] = m.isWritten(name)

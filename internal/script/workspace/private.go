@@ -60,8 +60,8 @@ func (w *Workspace) fill(r *root) error {
 		top.Mode &^= 0o077
 	}
 	_ = top.giveTo(r.Private) // Not every file system has modes.
-	r.mounts = listing{}
-	lost, err := r.build(r.Private, r.now, w.isMounted)
+	r.mounts, r.borrowed = listing{}, listing{}
+	lost, err := r.build(r.Private, r.now, w.isMounted, func(name string) bool { return w.borrow(r, name) })
 	if err != nil {
 		return err
 	}
@@ -148,6 +148,9 @@ func (w *Workspace) Binds() (binds [][2]string) {
 				binds = append(binds, [2]string{path, path})
 			}
 		}
+		for _, name := range r.borrowed.names() {
+			binds = append(binds, [2]string{filepath.Join(r.Root, name), filepath.Join(r.Root, name)})
+		}
 	}
 	return binds
 }
@@ -166,9 +169,13 @@ func (w *Workspace) Setting() any {
 		for _, it := range r.standIns {
 			lost = append(lost, []byte(filepath.Join(path, it.name)))
 		}
+		borrowed := [][]byte{}
+		for name := range r.borrowed {
+			borrowed = append(borrowed, []byte(filepath.Join(path, name)))
+		}
 		roots = append(roots, map[string]any{
 			"path": []byte(path), "original": []byte(original), "names": []byte(w.store.signOf(r.Root) + namesSuffix),
-			"id": shortHash(r.Root), "blind": r.isBlind, "lost": lost, "linked": len(r.linked) > 0,
+			"id": shortHash(r.Root), "blind": r.isBlind, "lost": lost, "linked": len(r.linked) > 0, "borrowed": borrowed,
 		})
 	}
 	return map[string]any{"roots": roots, "contents": []byte(w.store.path("contents")), "in_place": w.start.InPlace, "mounted": w.isMounted}

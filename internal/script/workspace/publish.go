@@ -73,7 +73,9 @@ func (w *Workspace) tellOfSetAside(users *userFolder) {
 func (w *Workspace) publish(ctx context.Context, r *root) error {
 	users, unpublished := w.users(r)
 	defer w.tellOfSetAside(users)
-	if err := w.followMounts(r, users); err != nil {
+	if err := r.checkBorrowed(r.borrowed.names()...); err != nil {
+		return err
+	} else if err := w.followMounts(r, users); err != nil {
 		return err
 	}
 	m, err := w.compareAll(r)
@@ -124,7 +126,7 @@ type publishing struct {
 func (p *publishing) isSpare(name string, it version) bool {
 	ours := p.final[name]
 	isAsListed := it.Inode == ours.Inode && it.hasSameData(ours.Look)
-	return isAsListed && (p.saved[name] || !p.changed[name]) || p.mounts[name].exists() && it.Size == 0 ||
+	return isAsListed && (p.saved[name] || !p.changed[name]) || (p.mounts[name].exists() || p.borrowed[name].exists()) && it.Size == 0 ||
 		p.hasFirstBytes(p.Private, name, it) || begins(p.inTheirs(name), p.inCopy(name))
 }
 

@@ -17,8 +17,8 @@ var changesFiles = regexp.MustCompile(`^(os|unix|syscall)\.(Remove|Rename|Rmdir|
 // mayChange has the functions outside userfolder.go that make such calls, by what they change.
 var mayChange = map[string]string{
 	"the cache":                           "Open find keepSigns takeWord save add takeContents touch forgetSigns Forget takeOver cutLifeline lockPublishing lock isRunning",
-	"a copy, before its script begins":    "fill build unpack dressFolders addStandIn",
-	"what Reprise itself put into a copy": "dropStandIns Unshare",
+	"a copy, before its script begins":    "fill build unpack dressFolders addStandIn borrow",
+	"what Reprise itself put into a copy": "dropStandIns replaceFile",
 	"what their callers name":             "writeCopy copyFile linkOrCopy setTime giveTo RemoveAll",
 	"free names":                          "write date runFromCopy",
 	"what the script itself asks for":     "answerOfFiles",

@@ -95,6 +95,8 @@ type root struct {
 	mounts   listing
 	linked   map[uint64][]string
 	standIns []standIn
+	// borrowed has the placeholders on which other users' large files are mounted.
+	borrowed listing
 	// restored has the files that skipped steps have put back, but that somebody else may have written.
 	// Each says whether it may take its name if that is free.
 	restored map[string]bool

@@ -171,7 +171,7 @@ class _Folders(PerProcess):
     def _compare(self, path: str, old: Version | None, new: Version | None, *, was_written: bool) -> None:
         before, grew = self._state(path, old) if self.watches else "", False
         known = self._states.pop(path, None)
-        looks_same = bool(old and new and old[:4] == new[:4])
+        looks_same = bool(old and new and old[:3] == new[:3] and (old.inode == new.inode or path in names.BORROWED))
         if new and not new.is_file:
             self._states[path] = _kind_of(path, new), None
         elif new and (known or not looks_same or new.size <= MAX_HASHED_BYTES):

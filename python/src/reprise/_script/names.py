@@ -27,6 +27,7 @@ from .versions import looking, unwatched
 CHANGES, MENTIONS, MOVES, SETS_MODE = "+", "?", "-", "%"
 """Python changes a path itself, gives it to a program, takes it away, or sets its mode."""
 _REMOVALS = ("os.rename", "os.remove", "os.rmdir", "shutil.rmtree")
+_STARTS = ("subprocess.Popen", "os.system", "os.exec", "os.posix_spawn", "os.spawn")
 _WRITES = ("open", "os.truncate", "sqlite3.connect")
 _MAX_NAMES = 200_000
 _COARSE_CLOCK = 5 if sys.platform == "linux" else time.CLOCK_REALTIME
@@ -80,6 +81,10 @@ ROOTS = [
 ]
 _EXPOSED = [each for each in ROOTS if each.original and not SETTING["mounted"]]
 
+_borrowed = {decoded(path) for each in SETTING.get("roots", ()) for path in each["borrowed"]}
+"""Has other users' large files, which are mounted in a copy."""
+BORROWED = frozenset(_borrowed)
+"""Each gets another inode once it is copied, which is no change."""
 appended: set[str] = set()
 rewritten: set[str] = set()
 """Has the paths opened in any other way since the last look at the folders."""
@@ -106,6 +111,13 @@ def unshare(path: str, use: str) -> None:
         with suppress(OSError):
             if Path(path).stat().st_nlink > 1 and Path(path).is_file():
                 host.tell("file", name="unshare", body={"paths": encoded(path), "use": use})
+
+
+def own(path: str) -> None:
+    """Comes before a path is moved or removed, or with "", before a program starts that might do so to any."""
+    if some := {each for each in _borrowed.copy() if is_within(each, path)}:
+        host.tell("file", name="own", body={"paths": encoded(path)})
+        _borrowed.difference_update(some)
 
 
 def await_clock() -> None:
@@ -191,6 +203,16 @@ def _look(path: str) -> object:
     return None
 
 
+def _audit_moves(event: str, args: tuple[Any, ...]) -> None:
+    if _borrowed and event in _STARTS:
+        own("")
+    elif _borrowed and event in (*_REMOVALS, "os.link"):
+        count = 2 if event in ("os.rename", "os.link") else 1
+        with suppress(OSError, ValueError, TypeError), unwatched():  # The call itself says what is wrong with it.
+            for given, folder in zip(args[:count], (*args[count:], None), strict=False):
+                own(os.path.normpath(_whole(given, None if folder == -1 else folder)))
+
+
 def _audit(event: str, args: tuple[Any, ...]) -> None:
     if event == "os.chmod" and not looking.is_on and not isinstance(args[0], int):
         with suppress(OSError, ValueError, TypeError):
@@ -273,6 +295,8 @@ def _change_group(call: Callable[..., None], path: Any, uid: int, gid: int, **ke
 
 
 def install() -> None:
+    if _borrowed:
+        sys.addaudithook(_audit_moves)
     sys.addaudithook(_audit)
     for name in ("stat", "lstat", "access", "listdir", "scandir") if _EXPOSED else ():
         wrap(os, name, partial(_probe, _list if name.endswith("dir") else _look))

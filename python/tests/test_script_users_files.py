@@ -4,6 +4,8 @@ import io
 import os
 import shutil
 import signal
+import stat
+import time
 
 import psutil
 import pytest
@@ -154,3 +156,22 @@ def test_a_folder_that_is_carried_off_after_a_crash_has_the_files_that_the_job_r
     first = scripts.run(HEAD + source)
     carry(scripts.folder, new := tmp_path / "new")
     assert scripts.resume(first.job, new).lines == ["1 2 3"] and not [*new.glob("inbox/*")]
+
+
+@pytest.mark.parametrize(("hers", "wanted"), [(None, 0o644), (0o600, 0o600)])
+def test_a_backup_by_hard_links_does_not_make_the_crashs_mode_the_users(scripts, tmp_path, hers, wanted):
+    first = scripts.run(HEAD + "add(1), os.chmod('rows', 0o755), stop(), add(2), os.chmod('rows', 0o644)")
+    rows, ended = scripts.folder / "rows", time.time_ns()
+    eventually(lambda: [(link := tmp_path / str(time.time_ns())).hardlink_to(rows)] and link.stat().st_ctime_ns > ended)
+    hers and rows.chmod(hers)
+    assert scripts.resume(first.job).state == "succeeded" and stat.S_IMODE(rows.stat().st_mode) == wanted
+
+
+def test_a_draft_that_a_pools_program_had_left_goes(scripts):
+    source = """
+import multiprocessing
+def work(n): os.system("echo 1 > draft"), crash(), os.system("mv draft whole")
+with multiprocessing.get_context("fork").Pool(1) as pool: pool.map(work, [0])
+"""
+    scripts.to_the_end(source)
+    assert [(scripts.folder / each).exists() for each in ("draft", "whole")] == [False, True]

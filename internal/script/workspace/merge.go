@@ -365,6 +365,8 @@ func (m *merge) outfit(name string) version {
 	}
 	// A folder's time of change also moves with what it holds.
 	isCrashs := (isScripts || m.modes[name]) && (!isLater || m.modes[name] && it.Mode.IsDir() && theirs.Changed == theirs.Modified)
+	// A file's also moves when it gets another name.
+	isCrashs = isCrashs || it.isFile() && m.givenModes[fmt.Sprintf("%o/%s", theirs.Mode.Perm(), name)] && linksOf(m.inTheirs(name)) > 1
 	if isChanged(theirs, first) && !isCrashs || !isScripts && given.exists() && !m.modes[name] {
 		it.Mode = theirs.Mode
 	}

@@ -17,7 +17,7 @@ const (
 	// namesSuffix ends the file to which names.py adds each path that the script changes.
 	namesSuffix = ".names"
 	// These begin a name there, as in names.py.
-	changesMark, mentionsMark, movesMark, modeMark = '+', '?', '-', '%'
+	changesMark, mentionsMark, movesMark, modeMark, givenModeMark = '+', '?', '-', '%', '='
 )
 
 // signOf returns a file that has the time at which the job began in a folder, and that is touched while it runs there.
@@ -63,6 +63,8 @@ type claims struct {
 	began, until int64
 	// Its Python has changed the names in ours, given those in mentioned to programs, moved or removed those in moved, and set the modes.
 	ours, mentioned, moved, modes map[string]bool
+	// givenModes has each of those modes in octal, then a slash and the name.
+	givenModes map[string]bool
 	// Others of the user's jobs ran in the folders of company meanwhile, and changed the names in others. Those of successors ran later.
 	company    []string
 	successors []successor
@@ -80,7 +82,7 @@ func (s Store) claimsIn(root string, inside listing) claims {
 	own := s.signOf(root)
 	c := claims{
 		ours: notedNames(own, changesMark), mentioned: notedNames(own, mentionsMark), moved: notedNames(own, movesMark),
-		modes: notedNames(own, modeMark), others: map[string]bool{},
+		modes: notedNames(own, modeMark), givenModes: notedNames(own, givenModeMark), others: map[string]bool{},
 	}
 	c.began, c.until = span(own)
 	folders := []string{root}

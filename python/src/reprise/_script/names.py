@@ -24,8 +24,8 @@ from .hooks import wrap
 from .inputs import EVENTS, changed_by, command_of, folder_of, note_outputs
 from .versions import looking, unwatched
 
-CHANGES, MENTIONS, MOVES, SETS_MODE = "+", "?", "-", "%"
-"""Python changes a path itself, gives it to a program, takes it away, or sets its mode."""
+CHANGES, MENTIONS, MOVES, SETS_MODE, GIVES_MODE = "+", "?", "-", "%", "="
+"""Python changes a path itself, gives it to a program, takes it away, or sets its mode. The last has that mode."""
 _REMOVALS = ("os.rename", "os.remove", "os.rmdir", "shutil.rmtree")
 _STARTS = ("subprocess.Popen", "os.system", "os.exec", "os.posix_spawn", "os.spawn")
 _WRITES = ("open", "os.truncate", "sqlite3.connect")
@@ -218,6 +218,11 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
         with suppress(OSError, ValueError, TypeError):
             if root := root_of(path := os.path.realpath(os.fsdecode(args[0]))):
                 root.note(SETS_MODE, path)
+                root.note(f"{GIVES_MODE}{args[1] & 0o777:o}/", path)
+    if event == "os.fork" and not looking.is_on:  # The child may start programs.
+        with suppress(OSError), unwatched():
+            for call in before_programs:
+                call()
     if event not in EVENTS or looking.is_on:
         return
     with suppress(OSError, ValueError), unwatched():  # The call itself says what is wrong with it.

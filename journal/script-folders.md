@@ -95,5 +95,5 @@ Only the first and last were built.
 - A program that walks the folder during a resume, hidden folders included, finds the copy.
 - A repository or an environment in a copy is a mount. Python can move or remove it, but another program can only move the folder around it. Above 2,000 of them, the copy has links and another path.
 - A resume cannot rename its own folder. Unless root runs it, bubblewrap shows it other users' files as nobody's, and ignores set-user-ID bits.
-- A new folder may [lack a file](limits.md#a-removed-file-and-a-missing-one) that the job first found. In one, a first file that differs is treated like a changed large one, and a file with a credential's name is taken as it is.
+- Without the cache, a new folder may [lack a file](limits.md#a-removed-file-and-a-missing-one) that the job first found. In one, a first file that differs is treated like a changed large one, and a file with a credential's name is taken as it is.
 - NFS and macOS have not been tried. Their paths were, by turning off inotify and mounts.

@@ -89,3 +89,52 @@ def test_the_status_names_a_table_that_may_have_rows_twice(client, scripts):
     job = scripts.to_the_end(TABLE + "add(1), client.devices(), crash()")[-1].job
     (warning,) = confirmed(client.job(job)).warnings
     assert f'{scripts.notes}/rows" may have lines twice' in warning
+
+
+@pytest.mark.parametrize(
+    ("begin", "work"),
+    [
+        ("table.write_text('')", "add(n)"),
+        ("table.unlink(missing_ok=True)", "add(n), (notes / f'state-{n}').write_text('1')"),
+        ("(notes / 'draft').write_text(''), os.replace(notes / 'draft', table)", "os.system(f'echo {n} >> {table}')"),
+        ("import shutil; shutil.rmtree(out := notes / 'out', True); out.mkdir(); table = out / 'rows'", "add(n)"),
+        ("file = table.open('w')", "print(n, file=file)"),
+    ],
+)
+def test_a_table_that_the_script_begins_anew_gets_the_rows_of_its_saved_steps(scripts, begin, work):
+    source = f"""{begin}
+@reprise.step
+def solve(n): {work}; return os.urandom(4).hex()
+print(solve(0), solve(1), flush=True), client.devices(), crash(), solve(2), print(*table.read_text().split())
+"""
+    first, last = scripts.to_the_end(TABLE + source)
+    assert last.lines == [*first.lines, "0 1 2"]
+
+
+def test_so_does_one_that_an_unfinished_step_begins(scripts):
+    source = """
+@reprise.step
+def study(): table.write_text(""), reprise.step(add)(0), crash(), reprise.step(add)(1)
+study()
+"""
+    scripts.to_the_end(TABLE + source)
+    assert (scripts.notes / "rows").read_text() == "0\n1\n"
+
+
+def test_a_step_that_would_change_another_outer_file_twice_is_skipped_with_a_warning(client, scripts):
+    source = """
+table.write_text("")
+@reprise.step
+def solve(): add(0), print(1, file=open(notes / "total", "a"))
+solve(), client.devices(), crash()
+"""
+    (warning,) = confirmed(client.job(scripts.to_the_end(TABLE + source)[-1].job)).warnings
+    assert 'rows" may have lines twice or lack some' in warning and (scripts.notes / "total").read_text() == "1\n"
+
+
+def test_a_log_that_is_begun_anew_runs_no_step_again(scripts):
+    source = """
+import logging; logging.basicConfig(filename=notes / "progress", filemode="w")
+reprise.step(lambda: logging.warning("half"))(), client.devices(), crash()
+"""
+    assert "runs again" not in scripts.to_the_end(source)[-1].stderr

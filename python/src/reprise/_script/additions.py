@@ -61,9 +61,14 @@ def watched() -> Iterator[None]:
                     _unmarked.pop(path, None)
 
 
+def is_outer(path: str) -> bool:
+    """Says whether a path without links is the researcher's, and lies outside the script's folders."""
+    return not names.root_of(path) and (path.startswith(_IN_MEMORY) or reads.is_data(path))
+
+
 def _check(given: str, *, adds: bool) -> None:
     path = os.path.realpath(given)
-    if path in _seen or names.root_of(path) or not (path.startswith(_IN_MEMORY) or reads.is_data(path)):
+    if path in _seen or not is_outer(path):
         return
     note, it = _note_of(path), version_of(path)
     first = size = it.size if it else 0
@@ -79,7 +84,7 @@ def _check(given: str, *, adds: bool) -> None:
     note.write_text(json.dumps([first, host.START]))
 
 
-def _is_log(given: str) -> bool:
+def is_log(given: str) -> bool:
     """Its lines tell what happened, and in a resume that does happen again."""
     callers = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(sys._getframe()))
     return bool(_LOG.search(given)) or any(each in ("logging", "logging.handlers") for each in islice(callers, 8))
@@ -87,15 +92,15 @@ def _is_log(given: str) -> bool:
 
 def _warn_or_stop(given: str, path: str, first: int) -> None:
     what = f"an earlier start has added to {path}, which lies outside the script's folders"
-    homes, is_log = (*contents.homes, *map(os.path.realpath, contents.homes)), _is_log(given)
+    homes, is_table = (*contents.homes, *map(os.path.realpath, contents.homes)), not is_log(given)
     is_linked = any(names.is_within(os.path.abspath(given), home) for home in homes)  # noqa: PTH100
     if is_linked and Path(given).name not in _read:
         advice = f"if all after its first {first} bytes is this job's, remove that, or else resume with --in-place"
         _unreadable[path] = f"{what}, behind a link; {advice} to add again"
-        if not is_log:
+        if is_table:
             names.stop(_unreadable[path])
     host.tell("note", name=f"This start may repeat lines, as {what}.".encode(errors="replace").decode())
-    if not is_log:
+    if is_table:
         host.tell("repeats", name=path.encode(errors="replace").decode())
 
 

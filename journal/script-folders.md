@@ -90,7 +90,7 @@ Only the first and last were built.
 - A resume lacks what others added after the job began, such as a file that tells it to stop. One whose absence ends the script is admitted to the next resume.
 - A file that somebody made during a step and removed later comes back if the step ran a program, and is otherwise set aside. The record has the names and hashes of such files.
 - What a killed program left under a name that does not repeat stays.
-- Compiled code that updates a hard-linked large file changes the user's own at once. So does a program that is not given its name, or is given one of over 4 GiB. [A lease is no cure](bugs/a-lease-on-a-large-file-failed-a-programs-open.md).
+- Compiled code other than h5py that updates a hard-linked large file changes the user's own at once, as an unbroken run would. To copy each one that the script spells out would copy its data sets at every resume. So does a program that is not given its name, or is given one of over 4 GiB. [A lease is no cure](bugs/a-lease-on-a-large-file-failed-a-programs-open.md).
 - A large file that has changed stops a resume that opens it, even only to add to it. Without mounts or leases, or above 1,000 such files, the resume does not begin. Its stand-in uses no blocks, as `du` shows.
 - A program that walks the folder during a resume, hidden folders included, finds the copy.
 - A repository or an environment in a copy is a mount. Python can move or remove it, but another program can only move the folder around it. Above 2,000 of them, the copy has links and another path.

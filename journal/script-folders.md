@@ -72,6 +72,11 @@ A process's first step lists the folders, which took 150 to 200 ms among 20,000 
 Two of the first 60 failed, for one cause: a step around a skipped one took the user's edit for its own. After that fix, 1,000 fresh scripts agreed, of which 864 were killed, 1,679 times in all. The others ended before their kills.
 They missed [two losses](bugs/a-resumes-copy-cost-a-user-her-files.md) that a tester then found, since their user only appends to one file. A further 100 agreed after those fixes.
 
+The user now also moves, protects, links and backs up files, edits the script's own, renames the folder, loses the cache, or runs a second job there that is killed too. A third of the scripts have no mounts, and half no privileges.
+Besides equal results and files, the test demands that her files are as she left them, and that her edits exist under their names or among the replaced versions. CI runs seven scripts.
+Its first 160 found [a wrong result](bugs/a-renamed-folder-lacked-what-the-job-had-removed.md). Of 1,450 fresh ones after that fix, two failed, by [a mode](bugs/a-backup-made-a-crashs-mode-the-users.md) and by [a leftover](bugs/a-pools-program-left-its-draft.md). The last 250 ran after those fixes.
+That is short of the 2,000 that we wanted. Three in ten were refused in a renamed folder or with another cache, and went on in a new folder as they were told.
+
 ## Designs that lost
 
 Only the first and last were built.

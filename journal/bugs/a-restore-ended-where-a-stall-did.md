@@ -11,7 +11,7 @@ A backlog of over 32 MiB, or 1 MiB a segment, gets none: bandwidth holds that up
 
 **Rejected.** Longer segments for a lane that catches up. Their ends follow from the entries, which do not show who is behind.
 
-**Test.** `TestEachCopyOfAnArchiveRestoresTheLanesBesideAStall`, which draws stalls of up to 70 s beside stores of up to 0.2 s.
+**Tests.** `TestABacklogOfSmallSegmentsIsInATailBeforeTheLastOfThemIsArchived`, and `TestEachCopyOfAnArchiveRestoresTheLanesBesideAStall`, which draws stalls of up to 70 s beside stores of up to 0.2 s.
 
 **Cost.** A backlog is stored again in each of its tails, until the horizon passes them.
 

@@ -255,3 +255,27 @@ func TestALaneLagsUntilASegmentOrATailHasItsEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestABacklogOfSmallSegmentsIsInATailBeforeTheLastOfThemIsArchived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newStillLane(t, 6, releasable, nil)
+		// The segments are old, so it is this replica's turn.
+		time.Sleep(time.Until(time.Unix(0, int64(historytest.TimeOf(lastEpoch)))) + time.Hour)
+		kept, _ := Open(l.store.Location())
+		_, err := kept.name(t.Context(), new(journalpb.ClusterName))
+		noError(t, err)
+		l.store.SetRoundTrip(50 * time.Millisecond)
+		var tailed, early atomic.Bool
+		l.store.SetFault(func(key string, writes bool) (bool, error) {
+			if writes && strings.HasSuffix(key, fmt.Sprint(".tail-1-", len(l.entries))) {
+				tailed.Store(true)
+			} else if writes && strings.HasSuffix(key, fmt.Sprint(releasable-1, ".receipt")) {
+				early.Store(tailed.Load())
+			}
+			return false, nil
+		})
+		if l.start(len(l.entries)); !early.Load() {
+			t.Error("a restore ends where the backlog begins")
+		}
+	})
+}

@@ -93,4 +93,13 @@ The last archive is checked and replayed from the founding. `TestALaneThatSendsB
 
 The bound of 10 s is not demanded in a cluster's first 10 s, or until an outage or a restored cluster's inherited segments have had 30 requests for each 5 s. Each lane has one archiver, and no files.
 
+| Runs | Result |
+|---|---|
+| 400 generated, when the test was new | Two found [stamps without causes](bugs/a-remade-lane-kept-stamps-without-causes.md). Two lost up to 10.4 s, which led to the rule of 2 s and to more frequent tails of a backlog. |
+| 1,300 generated, on fresh seeds after those fixes | Four lost between 10.0 and 11.1 s, and nothing else failed. |
+| 30 random disasters on real processes, before those fixes | None lost over 6.0 s, and each replayed. They drew kills and pauses of a lane's majority, its return, a mock of S3 at up to 0.2 s with outages, large files, and second restores. |
+
+The four are an open bug, in the first 10 s of a stall: seeds 8420378 and 8420438, and without a tail, 9530018 and 9530194. Three had a store of over 0.16 s. They are not traced.
+The likely cause is a segment that ends just after the stall begins: a restore then gives up its 4 s, and the next segment's 5 s and its upload come on top. A shorter overhang would send more plain restores down this path, which costs their calendars more.
+
 The lineages' generator reaches this code in a few seeds of a thousand. Its checkpoints are noise, so there the remaking logs that it fails.

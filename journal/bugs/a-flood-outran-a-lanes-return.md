@@ -39,4 +39,4 @@ half the pace that it had kept, and priced crossings as a surge under low ceilin
 **Tests.** `TestAGateThatIsShortOfRoomKeepsItsLaneBusy`, `TestACellThatIsFarBehindLeavesItsNeighboursTheirFeed`, `TestInputsThatWaitedOnTheDiskChangeNothing` and `TestCellsThatFloodEachOtherAreSlowedUntilTheyCatchUp`;
 `brake_test.go` in `internal/core/cell`, and `brakes_test.go` in the simulator.
 
-**Cost.** A part that is over a second late, and has a brake, also runs up to a second late in logical time.
+**Cost.** A part that is over a second late, and has a brake, can oversleep by up to a second.

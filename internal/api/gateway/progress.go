@@ -77,7 +77,7 @@ func explainStrain(s *meshpb.Strain, spec *reprisev1.JobSpec) string {
 	case s.Cramped && s.LagMs > 0:
 		return fmt.Sprintf("is %v behind, and waits for memory; the workers are short of it", span)
 	case s.Braked:
-		return fmt.Sprintf("has had its messages to other parts and jobs slowed for %v%s; it had fallen behind, and they are freed once it has caught up", span, mail)
+		return fmt.Sprintf("has overslept for %v%s; it had fallen behind, so its messages to others are slowed, and they are freed once it has caught up", span, mail)
 	case s.Hindered:
 		return fmt.Sprintf("is slowed to %d of its %d millicores%s; the workers are short of cores, which owners share equally", min(s.Ceiling, millicores), millicores, mail)
 	case s.LagMs > s.StrainedMs && s.Spilled:

@@ -7,7 +7,8 @@ import (
 )
 
 // A message to another cell costs the cluster far more than its fuel, so no ceiling can stop a flood of them. A brake does:
-// its cell rests between steps, so as to send only a trickle. It never rests while that would fill its mailboxes.
+// its cell oversleeps, so as to send only a trickle. Whatever a message wakes still runs at once. And the cell never
+// oversleeps while that could fill its mailboxes, or make a timeout run out.
 
 // These are part of the semantics.
 const (
@@ -22,6 +23,8 @@ const (
 	pressingBytes  = 256 << 10
 	pressingOf     = 8
 	neglectedAfter = model.Time(5 * time.Second)
+	// A cell with over mostDeferred timers does not rest, as each look at them is free.
+	mostDeferred = 1024
 )
 
 // A cell counts as a sender for up to longestLoud after it has sent more than a trickle.
@@ -76,12 +79,25 @@ func (c *Cell) noteRead() {
 	}
 }
 
-// brakedUntil returns the time before which no step may begin, or 0. One that has begun goes on, or it would matter how it is sliced.
+// brakedUntil returns the time before which no timer fires, or 0 if the brake holds none back.
 func (c *Cell) brakedUntil() model.Time {
-	if c.brake.paidAt <= c.now || c.step.process != nil || c.mailPresses() && c.now < c.brake.readAt+neglectedAfter {
+	now, until := c.refilled, min(c.brake.paidAt, c.brake.until) // A cell that has just been loaded has no c.now.
+	if until <= now || c.timers.next() >= until || len(c.timers.heap) > mostDeferred || c.mailPresses() && now < c.brake.readAt+neglectedAfter {
 		return 0
 	}
-	return min(c.brake.paidAt, c.brake.until)
+	processes, timeouts := 0, false
+	for _, s := range c.timers.heap {
+		if p, ok := s.(*process); ok {
+			processes, timeouts = processes+1, timeouts || p.wait != waitSleep
+		} else {
+			until = min(until, s.alarm().at) // windows keep their times
+		}
+	}
+	// A process with a timeout may be waiting for one that sleeps.
+	if processes == 0 || timeouts && processes > 1 || until <= now {
+		return 0
+	}
+	return until
 }
 
 func (b *braking) walk(k *codec) {

@@ -3,6 +3,7 @@ package cell_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 
 const (
 	flooder   = "def main(args):\n    while True:\n        send(pid(1, 0), 'x' * 4000)\n        sleep(0)"
-	forwarder = "def main(args):\n    while True:\n        m = recv()\n        send(pid(1, 0), m.value)\n        reply(m.origin)"
+	forwarder = "def main(args):\n" + polling
+	polling   = "    while True:\n        m = recv(timeout = 0)\n        if not m:\n            sleep(0)\n            continue\n        send(pid(1, 0), m.value)\n        reply(m.origin)"
 )
 
 func brakeOf(on bool) *journalpb.Decision {
@@ -92,7 +94,7 @@ func TestABrakeFillsNoMailbox(t *testing.T) {
 }
 
 func TestABrakeCostsANearlyFullJobNoMessage(t *testing.T) {
-	const source = "def main(args):\n    kept = ['x' * 10000 + str(i) for i in range(95)]\n    while kept:\n        m = recv()\n        send(pid(1, 0), m.value)\n        reply(m.origin)"
+	const source = "def main(args):\n    kept = ['x' * 10000 + str(i) for i in range(95)]\n" + polling + "\n    return kept"
 	for _, braked := range []bool{false, true} {
 		l, id := newLane(t), cellOf(1, 0)
 		l.mark(0)
@@ -100,6 +102,84 @@ func TestABrakeCostsANearlyFullJobNoMessage(t *testing.T) {
 		l.second(func(int) { l.client(id, model.Item{Flags: model.FlagWantReply, Payload: make([]byte, 4000)}) })
 		if l.secondAfter(id, brakeOf(false)); len(l.outputs) != 100 {
 			t.Errorf("with a brake: %v, %d of 100 messages were answered", braked, len(l.outputs))
+		}
+	}
+}
+
+func TestABrakeMakesNoTimeoutRunOutAndNoReplyWait(t *testing.T) {
+	const source = `
+def report():
+    while True:
+        send(pid(1, 0), "x" * 10000)
+        sleep(0.5)
+
+def helper(naps):
+    while True:
+        m = recv()
+        for i in range(naps):
+            send(pid(1, 0), "x" * 10000)
+            sleep(0.01)
+        send(m.sender, m.value)
+
+def ask(naps):
+    h = spawn(helper, naps)
+    while True:
+        send(h, 1)
+        if recv(timeout = 0.03 + 0.02 * naps) == None:
+            fail("a timeout ran out")
+        sleep(0.1)
+
+def main(args):
+    for i in range(4):
+        spawn(report)
+    spawn(ask, 0)
+    spawn(ask, 5)
+    while True:
+        reply(recv().origin)
+`
+	l, id := newLane(t), cellOf(1, 0)
+	l.checkpoint = true
+	l.mark(0)
+	l.decide(id, startOf(t, source, &reprisev1.JobSpec{Parts: 2}))
+	asked := 0
+	for range 10 {
+		l.second(func(int) {
+			if len(l.outputs) != asked {
+				t.Fatalf("after %v, %d of %d messages are answered", time.Duration(l.now-origin), len(l.outputs), asked)
+			}
+			l.decide(id, brakeOf(true))
+			l.client(id, model.Item{Flags: model.FlagWantReply})
+			asked++
+		})
+	}
+	if slices.ContainsFunc(l.crossings, func(in model.Input) bool { return in.Cell == model.Grid }) {
+		t.Error("a process has failed")
+	}
+}
+
+func TestABrakeSlowsAFloodThatATimeoutPaces(t *testing.T) {
+	l, id := newLane(t), cellOf(1, 0)
+	l.mark(0)
+	l.decide(id, startOf(t, strings.Replace(flooder, "sleep(0)", "recv(timeout = 0.001)", 1), &reprisev1.JobSpec{Parts: 2}))
+	l.run()
+	if free, braked := l.secondAfter(id), l.secondAfter(id, brakeOf(true)); free != 100 || braked > 5 {
+		t.Errorf("it sends %d messages a second, and %d under a brake", free, braked)
+	}
+}
+
+func TestABrakedCellWakesAtTheSameTimeAfterACheckpoint(t *testing.T) {
+	l, id := newLane(t), cellOf(1, 0)
+	l.checkpoint = true
+	l.mark(0)
+	l.decide(id, startOf(t, flooder, &reprisev1.JobSpec{Parts: 2}))
+	for epoch := range 80 {
+		l.mark(100 * time.Millisecond)
+		l.decide(id, brakeOf(epoch%70 != 69))
+		l.client(id, model.Item{Payload: make([]byte, 30_000)})
+		l.end()
+		before := l.set.Wake()
+		if l.restore(); l.set.Wake() != before {
+			t.Fatalf("in epoch %d, it wakes at %v, and after a checkpoint at %v", epoch, before, l.set.Wake())
 		}
 	}
 }

@@ -173,7 +173,9 @@ func (c *Cell) Begin(epoch model.Epoch, now model.Time, inForce rules.Set) {
 		c.expireBrake()
 		c.refillPace()
 		c.refill()
-		c.fireTimers()
+		if c.brakedUntil() == 0 {
+			c.fireTimers()
+		}
 		c.expireCalls()
 		c.expireLoan()
 	}
@@ -201,7 +203,7 @@ func (c *Cell) Run(fuel int64) (used int64, settled bool) {
 		switch {
 		case c.ending != nil:
 			c.windDown()
-		case c.runnable() && !c.throttled() && c.loan.missing == 0 && !c.stands() && c.brakedUntil() == 0:
+		case c.runnable() && !c.throttled() && c.loan.missing == 0 && !c.stands():
 			c.advance(fuel - used)
 		case len(c.loan.due) > 0:
 			c.takeBorrowed()
@@ -235,7 +237,7 @@ func (c *Cell) Wake() model.Time {
 	if c.shelf != nil {
 		return c.shelf.wake
 	}
-	wake := c.timers.next()
+	wake := max(c.timers.next(), c.brakedUntil())
 	sooner := func(t model.Time) { wake = min(t, cmp.Or(wake, t)) }
 	if call := c.calls.first(); call != nil {
 		sooner(call.deadline)
@@ -243,7 +245,7 @@ func (c *Cell) Wake() model.Time {
 	if c.loan.missing > 0 {
 		sooner(c.loan.deadline)
 	} else if c.runnable() && !c.stands() {
-		sooner(max(c.solventAt(), c.restsUntil(), c.brakedUntil()))
+		sooner(max(c.solventAt(), c.restsUntil()))
 	}
 	return wake
 }

@@ -175,7 +175,7 @@ type Strain struct {
 	Results int
 	// Unprompted says that processes wait for fuel, which has mostly gone on work that no message asked for. Prompted says that it has not.
 	Unprompted, Prompted bool
-	// Braked says that a brake keeps processes waiting. It holds until BrakeUntil. Until SendsUntil, the cell has one, or has sent more than one would let it.
+	// Braked says that a brake keeps processes asleep. It holds until BrakeUntil. Until SendsUntil, the cell has one, or has sent more than one would let it.
 	Braked                 bool
 	BrakeUntil, SendsUntil model.Time
 }
@@ -184,7 +184,7 @@ type Strain struct {
 func (c *Cell) Strain() Strain {
 	s := Strain{OutOfFuel: c.runnable() && c.spent() >= c.allowance, MailBytes: c.mailBytes}
 	s.Unprompted, s.Prompted = c.runnable() && c.unprompted > 0, !c.runnable() || c.unprompted < 0
-	s.Braked, s.BrakeUntil, s.SendsUntil = c.runnable() && c.brakedUntil() != 0, c.brake.until, max(c.loudUntil, c.brake.until)
+	s.Braked, s.BrakeUntil, s.SendsUntil = c.brakedUntil() != 0, c.brake.until, max(c.loudUntil, c.brake.until)
 	if len(c.ceilings) > 0 {
 		s.Ceiling, s.Hindered = int(c.paceMillicores()), c.runnable() && c.spent() >= c.paceLimit
 	}

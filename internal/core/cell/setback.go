@@ -57,7 +57,7 @@ func (c *Cell) giveUpOutcomes() {
 
 // answerLoss tells the grid if no process can have run before some time, whatever messages were lost.
 func (c *Cell) answerLoss(until model.Time) {
-	if wake := c.Wake(); c.runnable() || wake != 0 && wake < until || c.loan.missing > 0 {
+	if wake := c.Wake(); c.runnable() || wake != 0 && wake < until || c.loan.missing > 0 || c.brake.until != 0 {
 		return
 	}
 	c.spend(int64(c.reservations.len()) * fuelVisit)

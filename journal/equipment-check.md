@@ -16,7 +16,8 @@ The record must show that no command began twice, that none began beside another
 
 | Where | Faults | Circuits | Harms |
 |---|---|---|---|
-| Audit, seeds 11 to 13 | 510 | 17,636, of which 9,617 in lists | None |
+| Audit, seeds 11 to 13, with a first draft of its job | 510 | 17,636, of which 9,617 in lists | None |
+| Audit, seeds 21 to 23 | 510 | 19,114, of which 9,184 in lists | None |
 | Simulator, seeds 0 to 49 | 500 | Not counted | None |
 
 The first runs showed three faults of the checks themselves: one took a released window's results for lost, one took a fault's notice for an outcome, and one did not know that a restart revokes the windows in which equipment may still be stopping.

@@ -101,3 +101,5 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 [timeline-probe.patch](timeline-probe.patch) is no design, but a probe for `95c7dac7`. Its `probe.py` prints routes, stages, cores and collections for each tenth of a second of a benchmark, as in [where-short-jobs-wait](../where-short-jobs-wait.md).
 
 [tail-at-a-stop.patch](tail-at-a-stop.patch) has each replica archive its log as it stops. It [saves a lane whose machines are shut down](../stalled-lanes.md#what-is-still-lost), but not one that is killed, and applies to the commit that added it.
+
+[ported-losing-standby-case.patch](ported-losing-standby-case.patch) ports a tester's case of [two standbys](../bugs/a-dying-standby-hid-an-outage.md). It took one that held the devices for under ten seconds for a loser. It now demands that after each drain exactly one other process calls `check`.

@@ -10,6 +10,7 @@
 
 An ended job's services may still reply. So one job stays for each set of live services. It may not be one that called them, so a session that has dropped any says so, and the gateway then looks for the caller as it does for a pushed reply.
 An earlier gateway would drop that reply in silence, so jobs with live services are spent only after `finalize`.
+Only the caller's own jobs are spent so, or stand for others. An independent tester (a model) saw by reading that the search passes over a job which has been unshared since.
 
 | Option | Verdict |
 |---|---|
@@ -21,4 +22,4 @@ Each response also went through all the logs to say how far they had been read. 
 
 **Tests.** `TestASessionListsNoJobThatHasEndedBeforeItsGap` and `TestASessionThatDropsItsSpentJobsStillHearsTheirServices`.
 
-**Cost.** Three fields in the API, and one call for each 1,024 jobs. A client of an earlier release still lists them all. No job is spent while a lane is down, since the cursor stands still.
+**Cost.** Three fields in the API, and one call for each 1,024 jobs. A client of an earlier release still lists them all. No job is spent while a lane is down, since the cursor stands still. Once the history of every job that called a service has expired, the logs no longer show that the session hears it.

@@ -44,15 +44,21 @@ func (g *Gateway) Share(ctx context.Context, r *connect.Request[reprisev1.ShareR
 	}
 	change := &reprisev1.AmendJobRequest{Job: r.Msg.Job, SharedWith: r.Msg.With, Revision: r.Msg.Revision}
 	amended, err := g.amend(ctx, change)
-	if amended.GetStale() && !lastCoveredBy(amended.Job, change) {
-		return nil, refuse(connect.CodeFailedPrecondition, "job %d is at revision %d, so this request changes nothing now; see what is set now, and ask again if need be", r.Msg.Job, amended.Job.Revision)
+	if amended.GetStale() && !g.wasShared(ctx, amended.Job, change) {
+		return nil, refuse(connect.CodeFailedPrecondition, "job %d is at revision %d, and has met another change; see whom it and any array that it retries are shared with, and ask again if need be", r.Msg.Job, amended.Job.Revision)
 	}
 	return respond(&reprisev1.ShareResponse{Job: amended.GetJob()}, err)
 }
 
-// lastCoveredBy reports whether a job's latest amendment is the one that a change, which names a revision, has made to it and its members.
-func lastCoveredBy(job *reprisev1.Job, change *reprisev1.AmendJobRequest) bool {
-	return job.Revision == change.GetRevision()+1 && job.CoverHash != 0 && job.CoverHash == grid.CoverHash(amendmentOf(job, change)) && shows(job, change)
+// wasShared reports whether an array's latest amendment is the one that a share, which names a revision, has made, and the arrays that it retries have that too.
+func (g *Gateway) wasShared(ctx context.Context, job *reprisev1.Job, change *reprisev1.AmendJobRequest) bool {
+	whole := job.Revision == change.GetRevision()+1 && job.CoverHash != 0 && job.CoverHash == grid.CoverHash(amendmentOf(job, change)) && shows(job, change)
+	for whole && job.Spec.GetArray().GetRetryOf() != 0 {
+		var err error
+		job, err = g.job(ctx, job.Spec.Array.RetryOf)
+		whole = err == nil && shows(job, change)
+	}
+	return whole
 }
 
 // AmendJob changes a job's tags, its hold, or whom it is shared with.
@@ -74,7 +80,7 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 	} else if err := g.door.spend(caller, controls, max(named, 1), 0); err != nil {
 		return nil, err
 	}
-	amended, err := g.amendStudy(ctx, &amending{req: req})
+	amended, err := g.amendStudy(ctx, &amending{req: req}, g.control)
 	// Scripts go on while the archive is down.
 	if unposted := g.outbox.flush(ctx, req); amended != nil {
 		amended.Unarchived = unposted && access.CallerOf(ctx).Job == 0
@@ -130,8 +136,9 @@ func (a *amending) note(job *reprisev1.Job) {
 // stands reports whether the job has been seen with the change.
 func (a *amending) stands() bool { return a.job != nil && a.next == nil }
 
+// isAt reports whether a job has the revision that is named, or has refused the amendment to that one.
 func (a *amending) isAt(job *reprisev1.Job) bool {
-	return a.req.Revision == nil || *a.req.Revision == job.Revision
+	return a.req.Revision == nil || *a.req.Revision == job.Revision || a.saved != nil && job.Revision < *a.req.Revision
 }
 
 func (g *Gateway) mayAmend(ctx context.Context, job *reprisev1.Job, req *reprisev1.AmendJobRequest) error {

@@ -19,13 +19,17 @@ import (
 
 // A change to a job goes on to its owner's jobs behind it. All their amendments are worked out first, and then go in one offer, which a leader takes whole.
 // The job itself comes last, so it never shows a change that an offer which was cut short has left out elsewhere.
-// If the caller names a revision, the others change only along with an amendment from that one. So a repeat cannot bring back what has been undone.
+// If the caller names a revision, the others are offered only along with an amendment from that one. So a repeat cannot bring back what has been undone.
+// Each amendment is judged alone. One whose revision a rival has taken is made again, since the others have taken effect.
 
 // One offer counts as up to studyChanges changes, and has about up to studyBytes. More would hold up an epoch.
 const studyChanges, studyBytes = 1 << 14, 4 << 20
 
+// A controlSaver saves one offer.
+type controlSaver func(context.Context, ...*journalpb.Control) error
+
 // amendStudy changes a job and those behind it.
-func (g *Gateway) amendStudy(ctx context.Context, last *amending) (*reprisev1.AmendJobResponse, error) {
+func (g *Gateway) amendStudy(ctx context.Context, last *amending, save controlSaver) (*reprisev1.AmendJobResponse, error) {
 	if last.req.GetHold() && g.collector != nil {
 		g.collector.Look(ctx)
 	}
@@ -39,7 +43,9 @@ func (g *Gateway) amendStudy(ctx context.Context, last *amending) (*reprisev1.Am
 		if len(lacking) > 0 { // An attempt that has overtaken this one may have ended while they were read.
 			job, goesOn, err = g.lookAtLast(ctx, last)
 		}
-		if err == nil && len(lacking) > 0 && last.stands() && last.req.Revision != nil {
+		if slices.ContainsFunc(lacking, func(a *amending) bool { return a.passed }) { // It may have had the change, and lost it since.
+			last.passed, goesOn = true, false
+		} else if err == nil && len(lacking) > 0 && last.stands() && last.req.Revision != nil {
 			if last.passed = !last.isAt(job); !last.passed {
 				last.next = amendmentOf(job, last.req)
 			}
@@ -47,11 +53,17 @@ func (g *Gateway) amendStudy(ctx context.Context, last *amending) (*reprisev1.Am
 		}
 		if !goesOn || len(lacking) == 0 && last.stands() {
 			break
-		} else if last.req.Revision == nil && slices.ContainsFunc(append(lacking, last), func(a *amending) bool { return a.next.GetRevision() > 1 }) {
+		} else if (last.req.Revision == nil || last.saved != nil) && slices.ContainsFunc(append(lacking, last), func(a *amending) bool { return a.next.GetRevision() > 1 }) {
 			err = g.pauses.refuseHeldUp(ctx)
 		}
 		if err == nil {
-			err = g.saveAmendments(ctx, append(lacking, last))
+			err = g.saveAmendments(ctx, append(lacking, last), save)
+		}
+		if err == nil && len(lacking) > 0 && last.req.Revision != nil {
+			for _, a := range append(lacking, last) {
+				a.req = proto.CloneOf(a.req)
+				a.req.Revision = new(a.saved.Revision)
+			}
 		}
 		if err == nil {
 			err = g.lookAtEarlier(ctx, job.Owner, lacking)
@@ -78,7 +90,7 @@ func (g *Gateway) amendStudy(ctx context.Context, last *amending) (*reprisev1.Am
 func (g *Gateway) holdEarlier(ctx context.Context, job *reprisev1.Job) error {
 	last := &amending{req: &reprisev1.AmendJobRequest{Job: job.Id, Hold: new(true)}}
 	last.note(job)
-	_, err := g.amendStudy(ctx, last)
+	_, err := g.amendStudy(ctx, last, g.control)
 	return err
 }
 
@@ -138,7 +150,7 @@ func (g *Gateway) lookAtEarlier(ctx context.Context, owner string, earlier []*am
 	looks.SetLimit(parallelLookups)
 	for _, a := range earlier {
 		looks.Go(func() error {
-			if a.job, a.next = nil, nil; ctx.Err() != nil {
+			if a.job, a.next, a.passed = nil, nil, false; ctx.Err() != nil {
 				return ctx.Err()
 			}
 			job, err := g.job(ctx, a.req.Job)
@@ -158,7 +170,7 @@ func (g *Gateway) lookAtEarlier(ctx context.Context, owner string, earlier []*am
 }
 
 // saveAmendments pays for them all at once, so that no rate cuts a change short. No change costs more than its caller can ever have.
-func (g *Gateway) saveAmendments(ctx context.Context, jobs []*amending) error {
+func (g *Gateway) saveAmendments(ctx context.Context, jobs []*amending, save controlSaver) error {
 	var offers [][]*journalpb.Control
 	var changes, bytes, allChanges, allBytes int
 	for _, a := range jobs {
@@ -173,7 +185,7 @@ func (g *Gateway) saveAmendments(ctx context.Context, jobs []*amending) error {
 	}
 	err := g.door.spend(access.CallerOf(ctx), controls, min(allChanges, studyChanges)-1, min(allBytes, 2*studyBytes)) // The request has paid for one.
 	for i := 0; i < len(offers) && err == nil; i++ {
-		err = g.control(ctx, offers[i]...)
+		err = save(ctx, offers[i]...)
 	}
 	return err
 }

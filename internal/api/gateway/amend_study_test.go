@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/client"
 	"github.com/reprise-grid/reprise/internal/api/access"
+	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 )
 
@@ -81,5 +83,42 @@ func TestARepeatedRetryGetsItsArrayAfterTheOldOneHasChanged(t *testing.T) {
 	call(t, c.operator, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: retry.Job, Tags: map[string]string{"paper": "fig3"}, Hold: new(true)})
 	if again := call(t, c.operator, client.API.RetryArray, retry).Job; again.Id != first.Id {
 		t.Errorf("it gets job %d, and had %d", again.Id, first.Id)
+	}
+}
+
+func TestARepeatedRetryLeavesAReleasedArrayAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	retry := &reprisev1.RetryArrayRequest{Job: failedArray(t, c.operator), RequestId: "again"}
+	for _, hold := range []bool{true, false} {
+		call(t, c.operator, client.API.AmendJob, &reprisev1.AmendJobRequest{Job: retry.Job, Hold: new(hold)})
+		call(t, c.operator, client.API.RetryArray, retry)
+	}
+	if must(c.operator.Job(t.Context(), retry.Job)).Spec.Hold {
+		t.Error("it is on hold again")
+	}
+}
+
+// A tag takes the revision of either job between the look and the offer.
+func TestAChangeToAStudyIsWholeThoughARivalTakesARevision(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	ctx, g := access.AsHolder(t.Context(), &journalpb.Token{User: "operator", Operator: true}), c.gateways[0]
+	for rival := range 2 {
+		first := failedArray(t, c.operator)
+		study := []uint64{first, must(c.operator.Wait(ctx, call(t, c.operator, client.API.RetryArray, &reprisev1.RetryArrayRequest{Job: first}).Job.Id)).Id}
+		share := &reprisev1.AmendJobRequest{Job: study[1], SharedWith: []string{"bob"}, Revision: new(uint64(0))}
+		tag := grid.AmendmentOf(must(c.operator.Job(ctx, study[rival])), &reprisev1.AmendJobRequest{Tags: map[string]string{"x": "1"}})
+		answer, err := g.amendStudy(ctx, &amending{req: share}, func(ctx context.Context, controls ...*journalpb.Control) error {
+			return g.control(ctx, append([]*journalpb.Control{{Kind: &journalpb.Control_Amendment{Amendment: tag}}}, controls...)...)
+		})
+		if err != nil || answer.Stale {
+			t.Fatalf("beside a tag of job %d, it gets %v, %v", study[rival], answer, err)
+		}
+		for i, id := range study {
+			if job := must(c.operator.Job(ctx, id)); !shows(job, share) || i == rival && job.Spec.Tags["x"] != "1" {
+				t.Errorf("beside a tag of job %d, job %d has %v", study[rival], id, job.Spec)
+			}
+		}
 	}
 }

@@ -34,6 +34,9 @@ func (g *Gateway) findSpent(ctx context.Context, jobs []*reprisev1.ReadRepliesRe
 			return nil, err
 		}
 		maps.DeleteFunc(reached, func(id uint64, _ bool) bool { return services[id].endedBy(job.AfterEpoch) })
+		if len(reached) > 0 && visible[i].owner != access.CallerOf(ctx).User {
+			continue // It may be unshared, and then only the list leads to it.
+		}
 		set := fmt.Sprint(slices.Sorted(maps.Keys(reached)))
 		if first := reachedBy[set]; len(reached) == 0 || first != 0 && first != job.Id && g.Rules().HearsUnlistedCallers() {
 			spent = append(spent, job.Id)

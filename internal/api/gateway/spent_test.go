@@ -39,6 +39,10 @@ func TestASessionThatDropsItsSpentJobsStillHearsTheirServices(t *testing.T) {
 			t.Errorf("after epoch %d, jobs %v are spent, and not %v: %v", after, spent, want, err)
 		}
 	}
+	bob := access.AsHolder(t.Context(), &journalpb.Token{User: "bob", Operator: true})
+	if spent, err := g.findSpent(bob, listed(ended, plain, silent, caller)); err != nil || !slices.Equal(spent, []uint64{plain}) {
+		t.Errorf("of another's jobs, %v are spent: %v", spent, err)
+	}
 
 	later := submit(t, ada, echoProgram).StartEpoch
 	call(t, ada, client.API.Send, &reprisev1.SendRequest{Session: "other", AfterEpoch: later, Messages: []*reprisev1.ClientMessage{{Job: service, Seq: 1}}})

@@ -112,7 +112,7 @@ func (g *Gateway) submit(ctx context.Context, req *reprisev1.SubmitRequest, newS
 		}
 		err = sameSubmission(submit, job, compiledUnder, sameProgram)
 	}
-	if err == nil && plan != nil && job.Spec.GetHold() {
+	if err == nil && plan != nil && job.Spec.GetHold() && req.Spec.Hold { // The repeat of an array's retry asks for none once that array is released.
 		err = g.holdEarlier(ctx, job)
 	}
 	if err != nil {

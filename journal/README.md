@@ -13,6 +13,7 @@ from, and *early trials* are the measurements behind it.
 | [spreading](spreading.md) | Steering new jobs, lending workers and moving leads; why a running job keeps its lane; how many lanes |
 | [spreading-under-load](spreading-under-load.md) | Why a lane that outgrew three small workers never recovered |
 | [late-copies](late-copies.md) | Moving the copies of a worker that is late, but not slow |
+| [shared-cores](shared-cores.md) | Starting copies only on machines whose cores have room |
 | [four-hundred-machines](four-hundred-machines.md) | The runs on a few dozen separate machines |
 | [where-the-time-goes](where-the-time-goes.md) | The runs on 400 machines and at ten times the load, and what makes their tails |
 | [lanes-by-load](lanes-by-load.md) | With how many lanes a cluster begins, and when it adds one |

@@ -99,7 +99,8 @@ The bound of 10 s is not demanded in a cluster's first 10 s, or until an outage 
 | 1,300 generated, on fresh seeds after those fixes | Four lost between 10.0 and 11.1 s, and nothing else failed. |
 | 30 random disasters on real processes, before those fixes | None lost over 6.0 s, and each replayed. They drew kills and pauses of a lane's majority, its return, a mock of S3 at up to 0.2 s with outages, large files, and second restores. |
 
-The four are an open bug, in the first 10 s of a stall: seeds 8420378 and 8420438, and without a tail, 9530018 and 9530194. Three had a store of over 0.16 s. They are not traced.
-The likely cause is a segment that ends just after the stall begins: a restore then gives up its 4 s, and the next segment's 5 s and its upload come on top. A shorter overhang would send more plain restores down this path, which costs their calendars more.
+The four are an open bug, in the first 10 s of a stall: seeds 8420378 and 8420438, and without a tail, 9530018 and 9530194. Three had a store of over 0.16 s. Seeds shift with the product, and the first of these no longer shows it.
+Of 30 more runs with the store set to 0.2 s, one lost 10.3 s, and was traced. Lane 0's segment had ended 1.5 s into the stall, which is under the rule of 2 s, and 3.8 s after the stalled lane's last one, which is under that of 4 s. So the restore gave up those seconds, and the 6.4 s that the next segment took to close and arrive came on top.
+`TestARestoreEarlyInAStallKeepsWhatTheStalledLanesTailHas` is marked at that cause. A shorter overhang would send more plain restores down this path, which costs their calendars more.
 
 The lineages' generator reaches this code in a few seeds of a thousand. Its checkpoints are noise, so there the remaking logs that it fails.

@@ -8,10 +8,10 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | Problem | What to do | Marked test |
 |---|---|---|
 | If all replicas of a lane go down, and the site is lost later, a restore [ends every lane there](limits.md#an-input-on-no-running-replica). A timer that sent to another lane is enough. | Bring a stopped lane back promptly. | `TestAnInputThatIsOnNoRunningReplicaCostsTheOtherLanesNone` |
-| In the first 10 s of a lane's stall, a restore [can lose up to 11 s](stalled-lanes.md#tests), mostly beside a distant store. | Use a nearer store. | |
+| In the first 10 s of a lane's stall, a restore [can lose up to 11 s](stalled-lanes.md#tests), mostly beside a distant store. | Use a nearer store. | `TestARestoreEarlyInAStallKeepsWhatTheStalledLanesTailHas` |
 | A cluster that was restored with a long stall in it [has no backup of its own inputs](bugs/a-restore-ended-where-a-stall-did.md) until it has archived that stall again. The second restore of a very young cluster may give up a stall without a warning. By the code, inputs that data lanes take while lane 0 has no majority are not restored. | Wait until `reprise cluster` has no problem with the archive. | |
-| A large file [can hold back the archive](bugs/a-large-file-held-back-a-lane.md) of its lane if its holder restarts, or got it from another holder. `reprise cluster` says so after 20 s. | Give the store more bandwidth. | |
-| A bucket that takes over about 0.55 s for each request [falls ever further behind](bugs/a-slow-bucket-fell-behind.md). At 0.5 s, one restore lost 21 s. | Use a nearer one. | |
+| A large file [can hold back the archive](bugs/a-large-file-held-back-a-lane.md) of its lane if its holder restarts, or got it from another holder. `reprise cluster` says so after 20 s. | Give the store more bandwidth. | `TestALargeFileHoldsBackNoSegmentAfterItsHoldersRestart` |
+| A bucket that takes over about 0.55 s for each request [falls ever further behind](bugs/a-slow-bucket-fell-behind.md). At 0.5 s, one restore lost 21 s. | Use a nearer one. | `TestAStoreThatTakesASecondForEachRequestKeepsUp` |
 | Files that were only on a lane which lost every replica [are lost](bugs/a-restore-was-silent-about-a-dead-lanes-files.md), and the restore names their jobs. `replay --archive` only warns if a restore would need `--partial` because a lane is behind, or a deleted tail has an earlier one left. It misses a file of an earlier release whose claim is lost too. | Read its warnings, and rehearse with a restore. | |
 | While the archive is down, some changes [report success](bugs/an-unshare-did-not-say-that-it-was-unarchived.md) although a recovery or restore would undo them: removing a node, revoking its key, demoting someone to a reader, a script's own hold, and any by a client of the last release. | Repeat recent changes afterwards. | |
 | On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | `TestNoArchiveBeginsBeneathAMountThatIsMadeByHand` |
@@ -20,7 +20,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A resumed script [can add lines twice](lines-in-other-folders.md#limits) to a file outside its folders. It warns, but not if steps or another program add to the file, or the cache is gone. If another program begins such a file anew, or skipped steps also built on another outer file, it lacks their lines. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
 | A continuation of a script [adds again](bugs/a-continuation-doubled-rows-in-silence.md) the lines that the first job added to a file, and only warns. | Move the file away first. | `test_a_continuation_adds_no_row_twice` |
 | In a resume, compiled code [can change a large file](publishing.md) at once, with no version kept, if it lies beyond the folder's smallest 256 MiB. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
-| Results that a device returns after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). So are those of a failed device, if another window of that outage is about to end. | Drain the agent first. | |
+| Results that a device returns after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). So are those of a failed device, if another window of that outage is about to end. | Drain the agent first. | `TestReturnedResultsGoBeforeAnOutageThoughAnotherWindowEnds` |
 | When a provider's process dies, results that it had not yet passed to its agent, or that take over 14 s to save, [are lost](bugs/a-dead-providers-agent-let-a-command-run-twice.md). Their commands get `outcome_unknown`. | A smaller `together` loses fewer. If they are safe to run twice, use `retry_unknown=True`. | |
 
 ## Wrong answers
@@ -30,13 +30,13 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A vendor's job that outlives a crash is not cancelled by a standby on another machine, or if the backend cannot find a job by its id. Nor is it if its vendor [fails with plain exceptions](bugs/a-forgotten-job-blocked-its-device.md) for over 30 s and still takes jobs, or if it began over an hour ago and its vendor cannot be asked. | Set `stops_within`. | `test_so_does_one_that_was_left_on_another_machine` |
 | Before `cluster finalize`, or with an agent of the last release, a booking's commands that were sent ahead [still run](bugs/cancelled-commands-ran.md) after their batch is cancelled. They [run out of order](lists-of-circuits.md) after a full mailbox. No outcome shows settings that [change and change back](bugs/an-outcome-lacks-later-settings.md) between two checks of the device. | Release the booking. Stream the shots. | |
 | A command [runs twice](bugs/a-command-that-never-began-was-unknown.md) if someone overwrites its agent's file in `/dev/shm` with an older one. A booking that survives a restore [can repeat work](restore-keeps-the-calendar.md#what-remains). | Never restore that file. Have owners check their bookings. | |
-| If most journal nodes' clocks are ahead, [they are believed](bugs/a-start-believed-clocks-against-the-workers.md) at a founding, and at a start that hears under two workers' machines. | Check the clocks before a start. | |
-| If a power cut sets the clocks back by between 30 s and 30 days, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | |
+| If most journal nodes' clocks are ahead, [they are believed](bugs/a-start-believed-clocks-against-the-workers.md) at a founding, and at a start that hears under two workers' machines. | Check the clocks before a start. | `TestAFoundingBelievesNoClocksThatEveryWorkerContradicts` |
+| If a power cut sets the clocks back by between 30 s and 30 days, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | `TestClocksThatAreSetBackByAWeekLetNoWindowRunLate` |
 | A resume can see other state than an unbroken run: a library's settings that a skipped step made, without the cache, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one), a step's file in another folder that is gone, files' times in a new folder, scratch files on a runner that do not match a step's saved result, or without bubblewrap, a file whose full path another program knows by itself. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did`, `test_a_resume_has_a_steps_file_that_is_gone_from_another_folder` |
 | A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | `TestARepositoryThatLeavesTheFolderGoesWithItsCheckout` |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | |
-| Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). Refunded time [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue, unless it was a wait for an agent's successor. | Ask an operator for more quota. | |
-| A change to a study that is refused or stale [may stand in part](bugs/a-rival-split-a-change-to-a-study.md), if two other changes met it, or one did while its node was paused. A repeated submission with `hold` holds again a source that has been released since. | Ask again, as the clients do. Release the source again. | |
+| Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). Refunded time [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue, unless it was a wait for an agent's successor. | Ask an operator for more quota. | `TestAStallOfUnderASecondInsideAWindowIsTold` |
+| A change to a study that is refused or stale [may stand in part](bugs/a-rival-split-a-change-to-a-study.md), if two other changes met it, or one did while its node was paused. A repeated submission with `hold` holds again a source that has been released since. | Ask again, as the clients do. Release the source again. | `TestARepeatedSubmissionLeavesAReleasedSourceAlone` |
 | A long Go session [can miss a service's replies](bugs/a-long-session-could-not-get-over-a-gap.md) after a gap, if the history of all its jobs that called that service has expired. | Open a new session. | |
 | A continuation gets borrowed outcomes at once, so its processes can meet in another order. That of a corrected script stops borrowing where the old one caught an error from a session's block, and [measures the rest again](bugs/a-mended-exception-shifted-a-scripts-requests.md), though its rerun matches. | Submit it as a new job. | `TestAContinuationsProcessesMeetInTheJobsOrder` |
 | A search finds an heir of over 256 faults by any fault. A place in the queue counts requests that wait for quota. A restored job can read both held and expired. `reprise cluster` has no problem for some idle devices. | | `TestAnHeirOfManyFaultsIsFoundByNoOther`, `TestAPlaceInTheQueueCountsNoRequestThatWaitsForQuota` |
@@ -51,7 +51,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A removed node's disk can [yield the cluster's keys](credentials.md), and it can [join again](joining.md) by a token that it did not join with, or any from before `cluster finalize`. Clients never hear that a journal node's key is revoked. Only a person's last logout ends a refresh token. A bucket whose versioning is suspended keeps deleted history unannounced, unless the nodes may ask it. | Revoke the token, and replace the keys. Grant `s3:GetBucketVersioning`. | `TestAMachineThatJoinedBeforeTheSwitchStaysOutOnceItIsRemoved` |
 | A job's readers get [every file that its steps wrote](kept-files.md#who-may-read-them) in its folders, and see the names and hashes of the others that it left on a runner. Logs from before semantics 7 have hashes of the other files in a script's folder. | Write secrets in `/tmp`. | `test_nor_are_the_names_of_those_files` |
 | A rerun of another's script can fill the disk that has the temporary folder. | Give it a `TMPDIR` on a disk of its own. | |
-| An error in one call [ends a service](failed-calls.md) that has no supervisor, if it comes in a later step, or in a busy process after very many changes, or after it has replaced values of over a quarter of its memory limit. | Answer calls in a [supervised process](../docs/programs.md#when-a-process-fails). | `TestACallThatFailsInALaterStepEndsNoService` |
+| An error in one call [ends a service](failed-calls.md) that has no supervisor, if it comes in a later step, or in a busy process after very many changes, or after it has replaced values of over a quarter of its memory limit. | Answer calls in a [supervised process](../docs/programs.md#when-a-process-fails). | `TestACallThatFailsInALaterStepEndsNoService`, `TestACallThatFailsAfterReplacingALargeTableEndsNoService` |
 
 The rest only delay or refuse work.
 

@@ -15,13 +15,23 @@ import (
 	"github.com/reprise-grid/reprise/internal/history/index"
 	"github.com/reprise-grid/reprise/internal/journal/history"
 	"github.com/reprise-grid/reprise/internal/platform/disk"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestAStoreThatTakesHalfASecondForEachRequestKeepsUp(t *testing.T) {
+	mustKeepUp(t, time.Second/2)
+}
+
+func TestAStoreThatTakesASecondForEachRequestKeepsUp(t *testing.T) {
+	knownbug.Fails(t, `segment 1 takes \S+: <nil>`)
+	mustKeepUp(t, time.Second)
+}
+
+func mustKeepUp(t *testing.T, roundTrip time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		objects, release := store.NewMemory()
 		defer release()
-		objects.SetRoundTrip(time.Second / 2)
+		objects.SetRoundTrip(roundTrip)
 		kept, err := Open(objects.Location())
 		noError(t, err)
 		ours, self, files := &owner{id: "ours"}, model.NodeOf(model.Journal, 1), disk.NewMem(1)

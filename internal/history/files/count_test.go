@@ -321,3 +321,38 @@ func TestOnlyWhatOutrunsTheArchiveWaits(t *testing.T) {
 	c.must(c.keepEmpty(alice, 2, 20))
 	c.must(c.keepEmpty(bob, 0, maxListed))
 }
+
+// A holder remembers only in memory which claims are not yet acknowledged.
+func TestALargeFileHoldsBackNoSegmentAfterItsHoldersRestart(t *testing.T) {
+	knownbug.Fails(t, "after a restart, the lane's archive is held up")
+	for _, when := range []string{"without", "after"} {
+		besideDistantArchive(t, time.Millisecond, func(c *cluster, _ *store.Memory) {
+			n := c.nodes[0]
+			n.config.WritesPerSecond = 1 << 20
+			n.Store = Open(n.config)
+			large, job, began := make([]byte, 5*client.PieceBytes), alice, time.Now()
+			for i := range 5 {
+				large[i*client.PieceBytes] = byte(i)
+			}
+			job.Alone = true
+			var saving sync.WaitGroup
+			defer saving.Wait()
+			defer n.bursts.stop()
+			saving.Go(func() { _ = n.save(job, large) })
+			for synctest.Wait(); len(n.shelf.all()) == 0; synctest.Wait() {
+				time.Sleep(100 * time.Millisecond)
+			}
+			if when == "after" {
+				n.bursts.stop()
+				saving.Wait()
+				n.Store = Open(n.config)
+				defer n.bursts.stop()
+			}
+			end := time.Now()
+			_, err := n.Secure(c.Context(), segmentOf(began, end))
+			if c.must(err); time.Since(end) > 5*time.Second {
+				c.Fatalf("%s a restart, the lane's archive is held up for %v", when, time.Since(end))
+			}
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
 	"github.com/reprise-grid/reprise/internal/platform/actor"
 	"github.com/reprise-grid/reprise/internal/platform/actor/simnet"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 // A long pause stands for a client that goes on only once it has the last outcome, so that its next command is not late.
@@ -77,5 +78,23 @@ func TestAStallInsideAWindowIsToldWithItsLength(t *testing.T) {
 				t.Errorf("a stall of %d ms was told, want %d to %d", longest, c.leastMs, c.mostMs)
 			}
 		})
+	}
+}
+
+// Without a fault there is no refund.
+func TestAStallOfUnderASecondInsideAWindowIsTold(t *testing.T) {
+	t.Parallel()
+	knownbug.Fails(t, "the stall is charged")
+	w := cast(0, nil)
+	w.net.After(500*time.Millisecond, func() {
+		w.client.submitProgram(pausingJob(), &reprisev1.JobSpec{ArgsJson: `{"pause": 0.1, "at": 0}`})
+		w.client.jobs[len(w.client.jobs)-1].ending = true
+	})
+	w.tamper = append(w.tamper, func(_, to actor.Addr, msg any) bool {
+		_, feed := msg.(*meshpb.Feed)
+		return !feed || to.Node.Role() != model.Worker || w.net.Now() < 2500*time.Millisecond || w.net.Now() >= 3*time.Second
+	})
+	if len(mustKeepPromises(t, w).faults) == 0 {
+		t.Error("the stall is charged")
 	}
 }

@@ -29,12 +29,12 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 |---|---|---|
 | A vendor's job that outlives a crash is not cancelled by a standby on another machine, or if the backend cannot find a job by its id. Nor is it if its vendor [fails with plain exceptions](bugs/a-forgotten-job-blocked-its-device.md) for over 30 s and still takes jobs, or if it began over an hour ago and its vendor cannot be asked. | Set `stops_within`. | `test_so_does_one_that_was_left_on_another_machine` |
 | Before `cluster finalize`, or with an agent of the last release, a booking's commands that were sent ahead [still run](bugs/cancelled-commands-ran.md) after their batch is cancelled. They [run out of order](lists-of-circuits.md) after a full mailbox. No outcome shows settings that [change and change back](bugs/an-outcome-lacks-later-settings.md) between two checks of the device. | Release the booking. Stream the shots. | |
-| A command [runs twice](bugs/a-command-that-never-began-was-unknown.md) if someone overwrites its agent's file in `/dev/shm` with an older one. A booking that survives a restore [can repeat work](restore-keeps-the-calendar.md#what-remains). | Never restore that file. Have owners check their bookings. | |
+| A command [runs twice](bugs/a-command-that-never-began-was-unknown.md) if someone overwrites its agent's file in `/dev/shm` with an older one. A booking that survives a restore [can repeat work](restore-keeps-the-calendar.md#what-remains). | Never restore that file. Have owners check their bookings. | `TestATraceThatIsOverwrittenWithAnOlderOneIsNotBelieved` |
 | If most journal nodes' clocks are ahead, [they are believed](bugs/a-start-believed-clocks-against-the-workers.md) at a founding, and at a start that hears under two workers' machines. | Check the clocks before a start. | `TestAFoundingBelievesNoClocksThatEveryWorkerContradicts` |
 | If a power cut sets the clocks back by between 30 s and 30 days, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | `TestClocksThatAreSetBackByAWeekLetNoWindowRunLate` |
 | A resume can see other state than an unbroken run: a library's settings that a skipped step made, without the cache, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one), a step's file in another folder that is gone, files' times in a new folder, scratch files on a runner that do not match a step's saved result, or without bubblewrap, a file whose full path another program knows by itself. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did`, `test_a_resume_has_a_steps_file_that_is_gone_from_another_folder` |
 | A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | `TestARepositoryThatLeavesTheFolderGoesWithItsCheckout` |
-| A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | |
+| A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | `test_so_is_one_in_another_folder` |
 | Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). Refunded time [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue, unless it was a wait for an agent's successor. | Ask an operator for more quota. | `TestAStallOfUnderASecondInsideAWindowIsTold` |
 | A change to a study that is refused or stale [may stand in part](bugs/a-rival-split-a-change-to-a-study.md), if two other changes met it, or one did while its node was paused. A repeated submission with `hold` holds again a source that has been released since. | Ask again, as the clients do. Release the source again. | `TestARepeatedSubmissionLeavesAReleasedSourceAlone` |
 | A long Go session [can miss a service's replies](bugs/a-long-session-could-not-get-over-a-gap.md) after a gap, if the history of all its jobs that called that service has expired. | Open a new session. | |

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/test/knownbug"
 )
 
 func TestATraceIsReadOnlyAfterItsWriterAndIfNobodyElseCouldWriteIt(t *testing.T) {
@@ -39,5 +40,25 @@ func TestATraceIsReadOnlyAfterItsWriterAndIfNobodyElseCouldWriteIt(t *testing.T)
 	}
 	if _, err := openTrace(path); err == nil {
 		t.Error("one that anybody may write was believed")
+	}
+}
+
+// The grid would take a command that has run for one that never began.
+func TestATraceThatIsOverwrittenWithAnOlderOneIsNotBelieved(t *testing.T) {
+	knownbug.Fails(t, "the older trace is believed")
+	path, older := filepath.Join(t.TempDir(), "trace"), &journalpb.Started{Incarnation: 7, ThroughEpoch: 9}
+	first, err := openTrace(path)
+	if err != nil || first.Write(older) != nil {
+		t.Fatalf("a new trace: %v", err)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil || first.Write(&journalpb.Started{Incarnation: 7, ThroughEpoch: 20}) != nil || first.file.Close() != nil || os.WriteFile(path, content, 0o600) != nil {
+		t.Fatal("cannot put it back")
+	}
+	if next, err := openTrace(path); err == nil {
+		defer next.file.Close()
+		if proto.Equal(next.Left(), older) {
+			t.Error("the older trace is believed")
+		}
 	}
 }

@@ -74,6 +74,15 @@ def test_a_file_that_a_program_finds_by_itself_is_named_only_to_the_user(client,
     assert ('["INCAR"]' in run.stderr) != recorded
 
 
+@pytest.mark.known_bug("nothing tells of the file")
+def test_so_is_one_in_another_folder(client, scripts):
+    (scripts.notes / "INCAR").write_text("1")
+    (scripts.folder / "solve").write_text(f"cat {scripts.notes}/INCAR")
+    run = scripts.run("os.system('sh solve')", "--input=solve")
+    assert run.state == "succeeded", run.stderr
+    assert confirmed(client.job(run.job)).warnings, "nothing tells of the file"
+
+
 def test_another_run_that_copies_the_folder_does_not_pass_for_a_program(client, scripts):
     (scripts.folder / "diary").write_text("1")
     (scripts.folder / "other.py").touch()

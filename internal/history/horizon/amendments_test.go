@@ -2,6 +2,7 @@ package horizon_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"regexp"
 	"sync"
@@ -74,7 +75,9 @@ func TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem(t *testing.T) {
 
 			w.Start(w.Nodes()...)
 			w.objects.SetFault(hungAt("amendments/"))
-			w.change(forgotten, &reprisev1.AmendJobRequest{Unshare: eve, Hold: new(true)})
+			if _, err := w.Client.Amend(t.Context(), &reprisev1.AmendJobRequest{Job: forgotten, Unshare: eve, Hold: new(true)}); !errors.Is(err, client.ErrUnarchived) {
+				t.Fatalf("a change whose notice hangs gives %v, want it unconfirmed", err)
+			}
 			w.objects.SetFault(nil)
 			historytest.Eventually(t, "the notice", func() bool {
 				jobs := map[string]bool{} // A request that is tried again may leave a second notice, with another checksum.

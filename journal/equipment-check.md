@@ -20,7 +20,8 @@ The record must show that no command began twice, that none began beside another
 | Audit, seeds 21 to 23 | 510 | 19,114, of which 9,184 in lists | None |
 | Simulator, seeds 0 to 49 | 500 | Not counted | None |
 
-The first runs showed three faults of the checks themselves: one took a released window's results for lost, one took a fault's notice for an outcome, and one did not know that a restart revokes the windows in which equipment may still be stopping.
+The first runs showed two faults of the checks themselves: one took a released window's results for lost, and one took a fault's notice for an outcome.
+One run of a first draft also had a restart revoke a window over 3 s ahead, which the specification allows while equipment may still be stopping. That never recurred, so [the limit stays](loosened-checks.md#since-d04e8989).
 
 Stalls last up to 6 s, and faults come one at a time. The audit's trial runs in one process, so it leaves out Python's pipe, and its deaths spare the agent. The simulator excuses the results of a killed machine's last 0.1 s.
 

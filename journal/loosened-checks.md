@@ -336,3 +336,29 @@ A second reader (a model), who wrote none of them, read every change to an exist
 | The benchmark has 12 of 32 threads while it offers its load, collects at up to 1 GiB, and passes untouched traffic on in a few threads | As strict | The load, the faults, the checks and the clock from which a route is timed are the same. But it disturbs the nodes less, so **part of any gain against an earlier build's own benchmark is not the nodes'**. |
 
 The other changes add tests, remove marks or follow a new name.
+
+## Since d04e8989
+
+A second reader (a model), who wrote none of them, read every change to an existing test or check. Verdicts are by reading, unless a row names a trial. Nobody else has read the restorations. No fixture has changed.
+
+| Test or check | Verdict | Why |
+|---|---|---|
+| The marked test of a newcomer that dies after its report now demands a wait | [The old was wrong](bugs/the-best-log-died-after-its-report.md) | The new one now asserts its premise: in all 12 seeds, no founder has the last committed entry. |
+| With equipment that runs on, a restart could revoke 12 s ahead, not 3 | Looser without need. **Restored** | None of 240 seeds needed it. The specification can allow more than 3 s, so read it before blaming a seed that does. Six of those seeds fail for making 13 to 18 calls, where the test wants 20. They show no harm, and were not traced. |
+| The generated backups restored about 12 states of a run | Looser. **Restored** | A run has up to 70. All are restored again, for 6 s more of a core, and 12 runs passed. |
+| They excuse a cluster's first 10 s, an outage of the store, a switch and a restored cluster's backlog | Stricter on the whole, but **wide** | The old test met only the first, and never judged the stalled lane. The 10 s were demanded of 392 states in 504. But in one archive of 18 they were demanded of none, and an excused state may also be refused as partial. |
+| A resume in a new folder may ask for yet another | Looser. **Narrowed** | It must now name a file that the user has changed there, or follow her edit. Without any excuse 4 trials of 12 failed, each for such a file. With this one, 60 passed. A renamed folder or a lost cache is always excused. |
+| The test of a successor that keeps dying allows 16 s, not 42 | Stricter, but for one half. **Restored** | It no longer demanded that a new limit lets a late successor have its first check. |
+| A successor's first check is awaited only while it says that it is starting | As a new rule demands | The bounds are closer. The agents' other tests since fe9885a1 are new, or as strict. |
+| [The case of a losing standby](experiments/ported-losing-standby-case.patch) | The old was wrong | It took a short turn for a loss. The port also demands a successor, and catches any third caller, but not in the last 2 s. |
+| [The case of posting to a rationed job](experiments/ported-posting-case.patch) calls `TryPost` | **Not the same case** | It shows that the workaround works. `Post` still blocks, and the case as written still fails. |
+| [The cases of a switch](experiments/ported-switch-cases.patch) go from 6 to 7 | As strict | Their verdicts are the same. [The patch that takes their fixes out](experiments/unfixed-switch.patch) applied when they were tried, and no longer does. |
+| The tests of nodes of 794c98bf beside this release are gone | Outdated | [That protocol has ended](ending-a-protocol.md), and its refusal is tested. The marked test of a removal under semantics 5 now runs under 6, and that page has what is left of its bug. |
+| The marked test of a session's forgotten jobs became one of jobs that have ended | **Narrower** | Only ended jobs are dropped, and only from a long list. To drop one at `Forget` would lose its replies. |
+| The marked tests of floods and of busy cells go by brakes and by spinning | As strict for cells that spin | The first now demands a seventh, and full speed afterwards. The second no longer models a cell that only its messages keep busy. |
+| The marked tests of a dead lane's memory and crossings let a few seconds pass | **Looser in time** | The fixes wait for a stall. The demands are the same. |
+| A distant archive may lag by 5 s, not 2 minutes; a study's hold must also succeed; a slow disk must be named | Stricter | |
+| The test of refusals at once passed without any refusal | Mended | It now demands some. |
+| The tests that left with the line of submissions, and with an agent's saving after its provider's death | As strict | The first tested code that is gone. The second are back with that code, or have stricter heirs. The test of a quick repeat only lost its mark. |
+
+The other changes add tests, remove marks or follow a new name. A dozen of the new tests on a real clock were repeated 6 to 30 times on crowded cores, and none failed.

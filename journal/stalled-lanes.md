@@ -87,7 +87,7 @@ The first node needs room for all lanes from their checkpoints, and runs the sen
 `TestAStalledLaneCostsTheOthersNoInput` stalls a busy, an empty and a ticking lane on real nodes. It wants every acknowledged message back, a ring that loses and repeats no hop, a job with a window terminated, balanced crossings and a clean replay.
 
 `TestEachCopyOfAnArchiveRestoresTheLanesBesideAStall` films a simulated cluster, with real checkpoints and calls between lanes, while a lane stalls and returns. A third of the runs have `finalize` within 6 s of the stall's start.
-It plays the film to real archivers in simulated time, beside a store of up to 0.2 s a request, which in a third of the runs is down near either end of the stall. It restores about a dozen of the states that the archive passes through.
+It plays the film to real archivers in simulated time, beside a store of up to 0.2 s a request, which in a third of the runs is down near either end of the stall. It restores each state that the archive passes through.
 No sound lane may lose over 10 s at the last moment of a state, and no copy may give over 4 s less than an earlier one. Half of the runs then start a cluster from one of those copies, stall it within 10 s, and judge its archive in the same way.
 The last archive is checked and replayed from the founding. `TestALaneThatSendsByATimerIsMadeAgainThroughItsLastStamp` does the same for a lane that leaves no tail. `-first-stall` and `-stalls` choose the seeds.
 

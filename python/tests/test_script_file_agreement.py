@@ -99,6 +99,12 @@ class Trial:
             user.folder, self.users[folder] = folder, user
         return self.place("moved") if self.manner in ("moved", "another machine") else folder
 
+    def may_refuse(self, folder, error):
+        """A folder that is new already must do, unless she has changed it."""
+        if self.manner in ("moved", "another machine"):
+            return "/mine" in error or " mine" in error or bool(self.users[folder].edits)
+        return self.manner in ("renamed", "another cache")
+
     def run_broken(self):
         folder = self.place("broken")
         neighbour = self.manner == "in company" and self.start(folder, "mine.py", DIES="1")
@@ -115,7 +121,7 @@ class Trial:
         if neighbour and self.has_mounts:
             neighbour = self.start(folder, "--resume", neighbour)
         error = self.resume(folders[-1], job)
-        if self.manner not in ("here", "in company") and _ASKS_FOR_A_FOLDER.search(error):
+        if self.may_refuse(folders[-1], error) and _ASKS_FOR_A_FOLDER.search(error):
             self.was_refused = True
             folders.append(self.place("new"))
             error = self.resume(folders[-1], job)

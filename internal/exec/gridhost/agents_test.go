@@ -134,6 +134,19 @@ func TestASuccessorThatDiesProlongsNoWait(t *testing.T) {
 	}
 }
 
+func TestANewLimitLetsALateSuccessorHaveItsFirstCheck(t *testing.T) {
+	w := newWatched()
+	if w.handOver(); !w.revokesWithin(16 * time.Second) {
+		t.Fatal("the windows wait for nobody")
+	}
+	w.drain(time.Second)
+	w.pass(copies.TickEvery, nil)
+	w.standBy(seat, new(meshpb.StandBy))
+	if w.pass(32*time.Second, w.sayStarting); w.revokesWithin(0) {
+		t.Error("after an operator had set a new limit, the windows did not wait for a first check")
+	}
+}
+
 func TestOneStandbyAtATimeIsCalled(t *testing.T) {
 	w, other := newWatched(), actor.Addr{Node: model.NodeOf(model.Agent, 1).Seat(1), Port: actor.PortMain}
 	isCalled := func(who actor.Addr) bool {

@@ -60,6 +60,11 @@ func TestALaneWaitsForANewcomerThatDiesJustAfterItsReport(t *testing.T) {
 		p.forgetBesideANewcomer(append(among(leader), p.others(leader)...))
 		p.await(time.Second, "its report", func() bool { h := p.host(leader, 0); return h != nil && h.guard.fenced })
 		p.sim.Node(node(5)).Crash()
+		for _, id := range p.founders {
+			if last := p.host(id, 0).last.index; last >= p.committed(0) {
+				t.Fatalf("%s has entry %d, so the lane need not wait", id, last)
+			}
+		}
 		p.sim.Run(10 * time.Second)
 		p.awaitAdvice(leader, "waiting to hear from journal-5")
 		p.start(node(5))

@@ -41,8 +41,6 @@ var (
 const (
 	// mostLoss is what the manual promises. A later copy may give up to mostSetback less, since it is cut at a verified epoch if that is so near its end.
 	mostLoss, mostSetback = 10 * time.Second, 4 * time.Second
-	// About so many of an archive's states are restored.
-	copiesRestored = 12
 )
 
 // backup is the archive of a film.
@@ -260,15 +258,12 @@ func (b *backup) restore(c archiveCopy) (ends []time.Time) {
 	return ends
 }
 
-// judge restores some of the copies, and returns one of those that gave a history, or nil. least is what an earlier restore has given.
+// judge restores each copy, and returns one of those that gave a history, or nil. least is what an earlier restore has given.
 func (b *backup) judge(least []time.Time) (drawn *archiveCopy) {
 	most, restored := make([]time.Time, len(b.entries)), 0
 	copy(most, least)
 	began := time.Unix(0, int64(b.frames[slices.IndexFunc(b.frames, func(f frame) bool { return f.at > b.from })].sealed))
 	for i, c := range b.copies {
-		if i < len(b.copies)-1 && b.net.Rand().IntN(len(b.copies)) >= copiesRestored {
-			continue
-		}
 		ends := b.restore(c)
 		for id, end := range ends {
 			lost, stalled := time.Unix(0, int64(c.sealed)).Sub(end), model.LaneID(id) == b.stalled

@@ -37,10 +37,7 @@ func (w *world) checkCalendar(p *past) {
 			switch e := r.GetReservation(); e.GetKind() {
 			case reprisev1.ReservationEvent_KIND_REVOKED:
 				var until model.Time
-				_, _ = fmt.Sscanf(details[e.Fault], statedDetail, &until)                // most outages are not stated
-				if w.equip != nil && e.Reason == reprisev1.Reason_REASON_AGENT_RESTART { // A successor waits for such equipment to stop.
-					until = model.LeaseEnd(now) + model.LongRunOn + model.Time(w.stopsWithin)
-				}
+				_, _ = fmt.Sscanf(details[e.Fault], statedDetail, &until) // most outages are not stated
 				if model.Time(e.Start) >= max(until, now+grid.Near) && details[e.Fault] != forGoodDetail {
 					w.violated(Containment, "in epoch %d, at %d, fault %d revoked a window beyond its reach: %v", b.Epoch, now, e.Fault, e)
 				}

@@ -54,7 +54,7 @@ func TestASingleRequestThatWillGetNoTurnIsRefusedAtOnce(t *testing.T) {
 		}
 		r.seal(0)
 	}
-	if 10*late > refused {
+	if refused == 0 || 10*late > refused {
 		t.Errorf("%d of %d refusals came after over a second", late, refused)
 	}
 }

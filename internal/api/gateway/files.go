@@ -137,8 +137,7 @@ func (g *Gateway) findNamedFile(ctx context.Context, id uint64, sha256 string) (
 	}
 	// A script begins only once its own files are saved. A helper's are another job's.
 	named, isOwn := false, func(f record.File) bool { return f.SHA256 == sha256 }
-	query := records.Query{Request: &reprisev1.LogsRequest{Job: id, Kinds: []string{"telemetry"}}}
-	err = g.readLogs(ctx, query, func(response *reprisev1.LogsResponse) error {
+	err = g.readTelemetrySoFar(ctx, job, 0, func(response *reprisev1.LogsResponse) error {
 		for _, block := range response.Blocks {
 			for _, r := range block.Records {
 				switch logged := record.Decode(r.GetTelemetry()).(type) {

@@ -15,6 +15,7 @@ import (
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/stored"
+	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/history/cluster"
 	"github.com/reprise-grid/reprise/internal/history/debugger"
 	"github.com/reprise-grid/reprise/internal/history/records"
@@ -73,6 +74,41 @@ func (g *Gateway) readLogs(ctx context.Context, query records.Query, send func(*
 		return err
 	}
 	return g.streamLogs(ctx, query, send)
+}
+
+// logLagPatience is how long a node waits to verify what another may have shown.
+const logLagPatience = 3 * time.Second
+
+// readTelemetrySoFar reads what a job has logged after an epoch, for an answer that rests on what it has not.
+// A log ends at the epoch that this node knows to be verified, so it then follows the log up to the present. It does not outwait a stall.
+func (g *Gateway) readTelemetrySoFar(ctx context.Context, job *reprisev1.Job, after uint64, take func(*reprisev1.LogsResponse) error) error {
+	read := func(ctx context.Context, through uint64) error {
+		request := &reprisev1.LogsRequest{Job: job.Id, Kinds: []string{"telemetry"}, ThroughEpoch: through, Follow: through > 0}
+		if after > 0 {
+			request.FromEpoch = after + 1
+		}
+		return g.readLogs(ctx, records.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
+			after = max(after, response.ThroughEpoch)
+			return take(response)
+		})
+	}
+	present, err := g.query(ctx, &journalpb.Query{})
+	if err != nil {
+		return err
+	}
+	through := present.Epoch
+	if final(job) {
+		through = job.EndEpoch
+	}
+	if err := read(ctx, 0); err != nil || after >= through {
+		return err
+	}
+	waiting, stop := context.WithTimeout(ctx, logLagPatience)
+	defer stop()
+	if err := read(waiting, through); waiting.Err() == nil {
+		return err
+	}
+	return ctx.Err()
 }
 
 // streamLogs answers a query whose access has been checked.

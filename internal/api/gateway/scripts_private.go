@@ -10,7 +10,6 @@ import (
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/api/access"
-	"github.com/reprise-grid/reprise/internal/history/records"
 	"github.com/reprise-grid/reprise/internal/script/record"
 )
 
@@ -37,11 +36,8 @@ func (g *Gateway) readShared(ctx context.Context, job *reprisev1.Job, script *re
 	if final(job) && last.through >= job.EndEpoch {
 		return last, nil
 	}
-	named, request := record.NewNamed(script), &reprisev1.LogsRequest{Job: job.Id, Kinds: []string{"telemetry"}}
-	if last.through > 0 {
-		request.FromEpoch = last.through + 1
-	}
-	err := g.readLogs(ctx, records.Query{Request: request}, func(response *reprisev1.LogsResponse) error {
+	named := record.NewNamed(script)
+	err := g.readTelemetrySoFar(ctx, job, last.through, func(response *reprisev1.LogsResponse) error {
 		last.through = max(last.through, response.ThroughEpoch)
 		return named.Add(response)
 	})

@@ -14,6 +14,8 @@ The node asks again after 2 s, and doubles the gap up to an hour. That covers a 
 
 That checkpoint must fit. Jobs may have kept all that they were sent, so a node [keeps as much free](bugs/a-large-checkpoint-kept-a-disk-full.md) as it has logged since its last lasting checkpoint, and asks for the next while there is room.
 
+Nor may it wait for something that is refused. Until its epoch is chained, a full lane [takes the crossings](bugs/a-refused-crossing-kept-disks-full.md) that the chain needs, down to half of the reserve.
+
 ## Options
 
 | Option | Verdict |

@@ -115,3 +115,32 @@ func TestALaneThatKeepsRoomForACheckpointTakesWhatItsCellsSend(t *testing.T) {
 		t.Errorf("it has taken %d inputs of users, and %d crossings", books.Inputs-before, books.Crossings)
 	}
 }
+
+func TestAFullLaneTakesTheCrossingsThatItsCheckpointWaitsFor(t *testing.T) {
+	sim, grid, lane := fullLane(t)
+	self := model.NodeOf(model.Journal, 1)
+	to := actor.Addr{Node: self, Port: actor.LanePort(0)}
+	body := model.Marshal(new(journalpb.Requests{Requests: []*journalpb.Request{{Kind: &journalpb.Request_Ended{Ended: new(journalpb.Ended)}}}}))
+	taken := func() bool {
+		sim.Run(time.Second)
+		books := lane.log.Ledger
+		seq := books.Crossings + 1
+		in := model.Input{Kind: model.KindCrossing, Source: uint64(model.CellOf(1, 0, 1)), Seq: seq, Epoch: books.Seal.Epoch, Check: model.Checksum(body), Body: body}
+		grid.Send(to, &meshpb.Offer{Id: seq, Inputs: in.Append(nil)})
+		sim.Run(time.Second)
+		return lane.log.Ledger.Crossings == seq
+	}
+	if lane.log.Store.SetArchived(true); taken() {
+		t.Error("it used its reserve although no checkpoint waits")
+	}
+	if grid.Send(to, &meshpb.TakeCheckpoint{}); !taken() {
+		t.Error("it refuses a crossing, without which the checkpoint that would free it is never stored")
+	}
+	if lane.log.Store.SetArchived(false); taken() {
+		t.Error("it used its reserve although nothing can be compacted while the archive is behind")
+	}
+	sim.Node(self).Disk().SetCapacity(7 << 20)
+	if lane.log.Store.SetArchived(true); taken() {
+		t.Error("it used the half of its reserve that is for the checkpoint itself")
+	}
+}

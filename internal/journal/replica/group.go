@@ -411,6 +411,11 @@ func (g *Group) AboveReserve() bool {
 	return g.config.Log.AboveReserve() && g.mostHaveRoom(func(p *peer) bool { return !p.full || p.paused })
 }
 
+// MayClearWay reports whether what a checkpoint waits for may use the reserve of the node's disk, and on a leader, of a majority's.
+func (g *Group) MayClearWay() bool {
+	return g.config.Log.MayClearWay() && g.mostHaveRoom(func(p *peer) bool { return !p.exhausted })
+}
+
 func (g *Group) mostHaveRoom(has func(*peer) bool) bool {
 	// A follower that is spared further entries cannot stand in for a silent one.
 	spared := slices.ContainsFunc(g.peers, func(p *peer) bool { return p.exhausted && isVoter(g.members, p.node) })

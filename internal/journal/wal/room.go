@@ -42,6 +42,11 @@ func (l *Log) AboveReserve() bool {
 	return !l.room.failing.Load() && l.room.free.Load() >= l.options.ReserveBytes
 }
 
+// MayClearWay reports whether a checkpoint would free the log, and what it waits for may still use the reserve. Half is kept for the checkpoint itself.
+func (l *Log) MayClearWay() bool {
+	return l.archived.Load() && !l.room.failing.Load() && l.room.free.Load() >= l.options.ReserveBytes/2
+}
+
 func (l *Log) hasRoom() bool {
 	free, err := l.fs.Free()
 	reserve := l.options.ReserveBytes

@@ -32,6 +32,7 @@ type Desk struct {
 	waiting waiting
 	workers workersLag
 	reserve reserve
+	awaited awaited
 	clock   clock
 
 	// Backlogs rations client messages.
@@ -49,6 +50,7 @@ type Room interface {
 // New returns a desk that answers through env. A busy epoch of the control lane lasts that long.
 func New(env actor.Env, log *logbook.Log, writer *logbook.Writer, room Room, epoch time.Duration) *Desk {
 	d := &Desk{env: env, log: log, writer: writer, room: room, epoch: cmp.Or(epoch, logbook.DefaultEpoch), waiting: newWaiting()}
+	d.awaited.marker = writer.Epoch // Any marker of an earlier term may have been a lasting one.
 	for c, t := range terms {
 		d.turns[c].window = window{size: firstWindows * t.least, least: t.least, growEvery: t.growEvery}
 		d.turns[c].kept = map[lineName]uint64{}
@@ -89,7 +91,9 @@ func (d *Desk) Tick() {
 
 // BeginEpoch proposes a seal, or a marker with its decisions, and the offers that have waited for it.
 func (d *Desk) BeginEpoch(seal model.Seal, packed []byte) {
-	d.writer.BeginEpoch(seal, packed)
+	if d.writer.BeginEpoch(seal, packed); seal.Lasting {
+		d.awaited.marker = seal.Epoch
+	}
 	d.workers.beginEpoch(seal.Epoch, d.env.Uptime())
 	d.clock.setAt = d.env.Uptime()
 	d.retryEarly()

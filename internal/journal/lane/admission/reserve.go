@@ -79,10 +79,12 @@ func (d *Desk) passesPause(inputs []byte) bool {
 // mayUseReserve reports whether inputs are taken although the disks are full.
 func (d *Desk) mayUseReserve(inputs []byte) bool {
 	r, crossings, chunks := &d.reserve, 0, int64(0)
-	open := d.Draining()
+	draining, awaits := d.Draining(), d.awaitsCheckpoint()
+	needed := false // An offer is taken whole, so one crossing that is needed brings in the rest.
 	for in, packed := range model.Inputs(inputs) {
-		if in.Kind == model.KindCrossing && open {
+		if in.Kind == model.KindCrossing {
 			crossings += len(packed)
+			needed = needed || awaits && d.awaited.takes(in)
 		} else if in.Kind == model.KindChunk {
 			if chunks += int64(len(packed)); !d.log.Ration.Allows(d.log.Store, d.log.Lane, len(d.log.Topology.Lanes), chunks) {
 				return false
@@ -91,10 +93,17 @@ func (d *Desk) mayUseReserve(inputs []byte) bool {
 			return false
 		}
 	}
-	r.bytes -= crossings
+	switch {
+	case needed:
+		d.awaited.used += crossings
+	case draining:
+		r.bytes -= crossings
+	case crossings > 0:
+		return false
+	}
 	d.log.Ration.Use(d.log.Store, chunks)
 	// A producer that was refused sends empty offers, until one is taken.
-	return len(inputs) > 0 || open
+	return len(inputs) > 0 || draining || awaits
 }
 
 // announceCancel tells every lane, since any may be full while this one is not.

@@ -24,3 +24,5 @@ So the outage of another lane, which stops the chain, costs each leader only 8 M
 **Test.** `TestAFullLaneTakesTheCrossingsThatItsCheckpointWaitsFor` and `TestAChainThatStandsStillLetsInOnlyTheCrossingsThatItNeeds`.
 
 **Cost.** Crossings may take 128 MiB of the reserve, which leaves 64 for the checkpoint. If jobs send more than that before one is stored, the disk still needs room.
+
+A shard may skip the checkpoints of a stall, and a full node asks for the next ever more rarely, so a longer outage is followed by a longer pause. In one run each on real nodes, inputs were taken within 5 s of a lane's return when the disks had been at their reserve for 14 s, and within 45 s when for 40.

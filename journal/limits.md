@@ -326,7 +326,7 @@ The proof covers watching. Tracing or filtering every call would tell, and [chan
 
 ## A removed file and a missing one
 
-**An open bug.** A script that resumes in a new folder, on a machine without its cache, may lack a file that it first found. [With the cache it does not](bugs/a-renamed-folder-lacked-what-the-job-had-removed.md).
+**An open bug.** A script that resumes in a new folder, on a machine without its cache, may lack a file that it first found. [With the cache it does not](bugs/a-renamed-folder-lacked-what-the-job-had-removed.md), unless the file was too large to keep.
 
 A job removes a file that it never read, and is killed. Its folder is moved to a machine without the cache. In another run, the job is killed just before the removal, and the user makes a new folder without that file.
 Record and folder are the same, and a new folder may lack files, so both go on without it. Nothing is changed twice, but a script that counts its files counts one fewer.

@@ -39,5 +39,5 @@ The last two hold for [a continuation's rows](bugs/a-continuation-doubled-rows-i
 ## Limits
 
 - A resume can add lines twice to a file outside its folders. It does not warn if steps or another program add to the file, if the cache is gone, or with `--in-place`.
-- If the script begins such a file anew, the steps that wrote to it [run again](bugs/a-resume-wiped-out-its-skipped-steps-rows.md), or else its lines are lost.
-- A resume stops for a file behind a link that code outside steps adds to, [unless that is a log](bugs/a-log-behind-a-link-stopped-a-resume.md).
+- If the script begins such a file anew, it [lacks the lines](bugs/a-resume-wiped-out-its-skipped-steps-rows.md) of the steps that the resume skips.
+- A resume stops for a file behind a link that code outside steps adds to, [even a log](bugs/a-log-behind-a-link-stopped-a-resume.md).

@@ -113,7 +113,7 @@ The resume stops if plain data in the arguments differs, other than the elements
 | Changed files in the script's folders | Changes them again, if they are as the step found them. The record has 1 MiB of what it wrote, and your cache or folder has the rest. |
 | Changed files while threads or processes ran, other than its own tasks in a pool | Runs it again |
 | Changed a file that has two names, or one that stays open, other than a log or a small SQLite database without WAL | Runs it again |
-| Changed files in other folders | Skips it. Scratch files in a runner's sandbox are [put back](bugs/a-step-that-changed-tmp-was-computed-again.md), or else it runs again. |
+| Changed files in other folders | Skips it, unless they were scratch files in a runner's sandbox |
 | Changed anything else, such as a cache or a library's settings | Runs it again |
 | Called `display` in a notebook, or printed, logged or warned into memory, as under `%%capture` | Runs it again |
 | Raised an exception | Raises it again, or tries the step again if the script had done nothing since |

@@ -17,7 +17,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | `TestNoArchiveBeginsBeneathAMountThatIsMadeByHand` |
 | Before `cluster finalize`, the old cluster's horizon [deletes the history](bugs/a-restore-without-a-copy-lost-its-history.md) of one that was restored with `--no-copy`. | Let the restore copy. | |
 | A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | `TestACopyOfTheRightFoundsNothingWhereNoTraceIsLeft` |
-| A resumed script [can add lines twice](lines-in-other-folders.md#limits) to a file outside its folders. It warns, but not if steps or another program add to the file, or the cache is gone. If another program begins such a file anew, or skipped steps also built on another outer file, it lacks their lines. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder` |
+| A resumed script [can add lines twice](lines-in-other-folders.md#limits) to a file outside its folders. It warns, but not if steps or another program add to the file, or the cache is gone. If the script begins such a file anew, it [lacks the lines of skipped steps](bugs/a-resume-wiped-out-its-skipped-steps-rows.md), with no warning. | Write inside those folders, or use `reprise.save`. | `test_nor_to_a_file_in_another_folder`, `test_a_table_that_the_script_begins_anew_gets_the_rows_of_its_saved_steps` |
 | A continuation of a script [adds again](bugs/a-continuation-doubled-rows-in-silence.md) the lines that the first job added to a file, and only warns. | Move the file away first. | `test_a_continuation_adds_no_row_twice` |
 | In a resume, compiled code [can change a large file](publishing.md) at once, with no version kept, if it lies beyond the folder's smallest 256 MiB. A program that removes a repository again removes whatever is there by then. A paused first start on a machine with another cache writes on until its next request. A runner keeps only the files of a script's last start. | Keep a copy of large files. | `TestALargeFileThatCompiledCodeChangesKeepsItsFirstVersion` |
 | Results that a device returns after a stop's 3 s [are lost](bugs/an-outage-overtook-returned-results.md). So are those of a failed device, if another window of that outage is about to end. | Drain the agent first. | `TestReturnedResultsGoBeforeAnOutageThoughAnotherWindowEnds` |
@@ -34,6 +34,8 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | If a power cut sets the clocks back by between 30 s and 30 days, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | `TestClocksThatAreSetBackByAWeekLetNoWindowRunLate` |
 | A resume can see other state than an unbroken run: a library's settings that a skipped step made, without the cache, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one), a step's file in another folder that is gone, files' times in a new folder, scratch files on a runner that do not match a step's saved result, or without bubblewrap, a file whose full path another program knows by itself. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did`, `test_a_resume_has_a_steps_file_that_is_gone_from_another_folder` |
 | A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | `TestARepositoryThatLeavesTheFolderGoesWithItsCheckout` |
+| A resume in a moved folder [lacks a file that the job removed unread](bugs/a-renamed-folder-lacked-what-the-job-had-removed.md), with no warning, if it was too large for the cache. | Put the file back before you resume. | |
+| On a runner, a resume [lacks what a skipped step wrote](bugs/a-step-that-changed-tmp-was-computed-again.md) through a memory map of a file that was already in `/tmp`, with no warning. | Have the step return that data. | |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | `test_so_is_one_in_another_folder` |
 | Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). Refunded time [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue, unless it was a wait for an agent's successor. | Ask an operator for more quota. | `TestAStallOfUnderASecondInsideAWindowIsTold` |
 | A change to a study that is refused or stale [may stand in part](bugs/a-rival-split-a-change-to-a-study.md), if two other changes met it, or one did while its node was paused. A repeated submission with `hold` holds again a source that has been released since. | Ask again, as the clients do. Release the source again. | `TestARepeatedSubmissionLeavesAReleasedSourceAlone` |
@@ -151,15 +153,16 @@ The rest only delay or refuse work.
 | Problem | What to do |
 |---|---|
 | A resume stops if a step's result depends on a variable that differs in each run, such as a `uuid4`. | Get that variable from a step too. |
-| On a runner, a step [runs again](bugs/a-step-that-changed-tmp-was-computed-again.md) in a resume if it changes over 16 MiB of `/tmp`, or changes it beside other threads or in a pool's process. | Remove a step's temporary files within that step. |
+| On a runner, a step that changes `/tmp` [runs again](bugs/a-step-that-changed-tmp-was-computed-again.md) in a resume. | Remove a step's temporary files within that step. |
 | A resume [copies a colleague's large files](bugs/a-resume-copied-a-colleagues-data.md) without a bound, if they are inputs, the script starts a program, or there is no bubblewrap. | Resume with `--in-place`. |
-| A resume stops before code outside steps appends to a file behind a link, unless `logging` opens it or its name says that it is a log. | Resume with `--in-place`. |
+| A resume stops before code outside steps appends to a file behind a link, [even a log](bugs/a-log-behind-a-link-stopped-a-resume.md). | Resume with `--in-place`. |
 | A resume stops if threads race each other for commands. | Hand out the work through a `queue.Queue` or a pool. |
 | A resume stops if the script's folder has over 100,000 files, or if this machine's cache has no copy of it. | Resume in a new folder, or with `--in-place`. |
 | The cache keeps only a folder's smallest files, up to 256 MiB. A resume stops if the script uses a larger one that has changed. Without bubblewrap, it stops even if the script does not use that file. | Resume in a new folder, or with `--in-place`. |
 | A resumed script fails if it renames its own folder, or if a program that it starts gives a file another group. Without bubblewrap, it stops if it looks at a changed file by its full path. | Resume with `--in-place`. |
 | If a script starts a program while an editor or another job's script reads in its folder, the job warns that its record may lack files. | Ignore that warning. |
 | If another program writes in the script's folder, a saved step can run again. | Give the job a folder of its own. |
+| If another program rewrites a file in the script's folder during a step, and again while a later job runs there, the first job's resume succeeds but exits with 1. It asks you to merge a version that the job never wrote. Nothing is lost. | Delete that copy in `unpublished-*`. Give the job a folder of its own. |
 
 ## Notebooks, packages and Qiskit
 

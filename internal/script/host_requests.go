@@ -34,7 +34,6 @@ const (
 	opSystemV  = "sysv"
 	opProgram  = "program"
 	opRepeats  = "repeats"
-	opScratch  = "scratch"
 	opGiven    = "given"
 	opFile     = "file"
 	opPrompt   = "prompt"

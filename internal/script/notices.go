@@ -49,7 +49,7 @@ func (n *notices) unnamed() bool {
 	return true
 }
 
-// repeats names a file in another folder that a resume changes again. A rerun has no notices.
+// repeats names a file in another folder to which a resume adds again. A rerun has no notices.
 func (n *notices) repeats(path string) {
 	if n == nil {
 		return

@@ -14,3 +14,5 @@ To supply every missing file would put back one that the user has left out on pu
 **Test.** `test_a_folder_that_is_carried_off_after_a_crash_has_the_files_that_the_job_removed`
 
 **Cost and limits.** The cache holds those files twice. Without the cache, or for a file too large for it, the bug is open.
+
+**Still open.** An independent tester (a model) found that a removed file of 300 MiB stays missing, and the job succeeds with no warning. `supplyRemoved` passes over a file that was too large for the cache, where it could stop.

@@ -4,7 +4,7 @@
 
 **Cause.** Only the script's two folders were watched, so such a call seemed to have changed nothing.
 
-**Fix.** The entry of a step that changes a sandbox's scratch files says so. Such a call is never taken from a helper, and is skipped in a sandbox only [with its files](a-step-that-changed-tmp-was-computed-again.md). A first, wider fix [caused worse bugs](a-resume-ran-saved-steps-on-later-files.md). [Why](../calls-with-other-effects.md).
+**Fix.** The entry of a step that changes a sandbox's scratch files says so. Such a call is [never skipped](a-step-that-changed-tmp-was-computed-again.md) in a sandbox, or taken from a helper. A first, wider fix [caused worse bugs](a-resume-ran-saved-steps-on-later-files.md). [Why](../calls-with-other-effects.md).
 
 **Test.** `test_a_helpers_call_that_leaves_scratch_files_runs_again`, `test_a_step_that_makes_a_sandboxs_scratch_files_again_has_its_saved_result`.
 

@@ -1,17 +1,24 @@
 # A step that changed /tmp was computed again
 
-**How it showed.** On a runner, a resume computed every step again that had left a file in `/tmp`, if only a log's line. The last release skipped those, though it lost their files.
+**An open bug.** On a runner, a resume computed every step again that had left a file in `/tmp`, if only a log's line. The last release skipped those, though it lost their files.
 
 **Found by.** An independent tester (a model).
 
 **Cause.** [A fix](a-skipped-step-lost-its-scratch-files.md) caused it. Scratch files end with their sandbox, and only the step could make them again.
 
-**Fix.** The step's changes there go into a salted file of the job's, whose hash its entry has. No entry lists that file, so only the job's owner and its runner can read it, and earlier releases pass over it.
-A resume puts the changes back if each path has the kind and size that the step found. Of a file that has grown since the last such step, only the new end is kept. Any doubt or refusal runs the step again, as before.
+**Tried, and taken out.** [The step's changes there were stored](../experiments/scratch-files-put-back.patch) in a file that only the job's owner and runner could read. A resume put them back, and skipped the step.
 
-**Rejected.** To treat `/tmp` as a third folder of the script's would give those files to the job's readers, and the last release would fail on the folder's number.
+**Why it failed.** A step leaves more than bytes. An independent tester (a model) found five scripts that are right if the step runs again. The causes come from reading the code.
 
-**Test.** `test_steps_that_change_scratch_files_are_skipped`, and the two after it.
+| The step | Outcome | Cause |
+|---|---|---|
+| Links to a file of the working folder, or writes down its path | Both jobs failed. | That path differs in each start. |
+| Updates an `np.memmap`, and writes a marker | Zeros | Probably a mapped write moves no time, so only the marker was kept. |
+| Notes `tell()` of a file that stays open, and adds to it | A wrong offset | The descriptor was not moved. |
+| Makes folders, of which the script takes the newest | The wrong folder | Folders got no times back. |
 
-**Cost and limits.** Such a step waits for an upload, which counts against its owner's `files_mib`, up to 256 MiB for each start.
-A step still runs again if it changes over 16 MiB there, a hard link, or a file that stays open other than to be added to; if other threads or processes ran meanwhile; or if `/tmp` has over 1,000 files. Helpers still leave such calls to the script.
+To compute a step again costs only time.
+
+**Also open.** A step whose only change there is through a memory map of an existing file is skipped, and its writes are lost with no warning. The last release lost them too.
+
+**Test.** `test_steps_that_change_scratch_files_are_skipped` is marked.

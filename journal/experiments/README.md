@@ -23,6 +23,9 @@ check out the commit beside one, and then `git apply` it.
 | [lockstep/](lockstep) | Calvin's lockstep against arrival stamps, in virtual time. Run it with `go run ./journal/experiments/lockstep shared`. | The present code | [stamps-or-lockstep](../stamps-or-lockstep.md) |
 | [steps-outer-files.patch](steps-outer-files.patch) | Skips a step only while its files in other folders are as it left them | The commit that added it | [calls-with-other-effects](../calls-with-other-effects.md) |
 | [lines-once.patch](lines-once.patch) | A resume leaves out the lines that a file in another folder already has. It lost rows. | The commit that added it | [lines-in-other-folders](../lines-in-other-folders.md) |
+| [renewed-outer-tables.patch](renewed-outer-tables.patch) | A step runs again if the resume has begun its outer table anew. It spoiled other files. | `b63580aa` | [its bug](../bugs/a-resume-wiped-out-its-skipped-steps-rows.md) |
+| [scratch-files-put-back.patch](scratch-files-put-back.patch) | A resume skips a step that changed `/tmp`, and puts its files back. Some came back wrong. | The commit that added it | [its bug](../bugs/a-step-that-changed-tmp-was-computed-again.md) |
+| [logs-behind-links.patch](logs-behind-links.patch) | A resume adds again to a log behind a link. Results rested on the doubled lines. | The commit that added it | [its bug](../bugs/a-log-behind-a-link-stopped-a-resume.md) |
 | [leased-large-files.patch](leased-large-files.patch) | A lease keeps a large file's writer waiting until a version is aside. An open that may not wait failed. | The commit that added it | [its bug](../bugs/a-lease-on-a-large-file-failed-a-programs-open.md) |
 | [one-copy/one-copy.patch](one-copy/one-copy.patch) | One copy of each shard, restored from a checkpoint | `99703f2` | [two-copies](../two-copies.md) |
 | [one-copy/kill-worker](one-copy/kill-worker) | Times either design while a worker is killed | Either binary | [two-copies](../two-copies.md) |

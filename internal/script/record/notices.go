@@ -20,7 +20,7 @@ type Notices struct {
 	Unrecorded []string `json:"unrecorded,omitempty"`
 	// HasUnnamed says that something read other such files after the script had started a program.
 	HasUnnamed bool `json:"has_unnamed,omitempty"`
-	// Repeated has the files outside its folders, other than logs, that a resume may not have left as an unbroken run would.
+	// Repeated has the files outside its folders to which more than one start has added.
 	Repeated []string `json:"repeated,omitempty"`
 	// Unkept has files that it left on a runner, and that are no outputs. UnkeptOmitted counts the others.
 	Unkept        []Unkept `json:"unkept,omitempty"`
@@ -75,7 +75,7 @@ func (n *Notices) Warnings() (warnings []string) {
 		warnings = append(warnings, UnnamedWarning)
 	}
 	for _, path := range n.Repeated[:min(len(n.Repeated), MaxNoticed)] {
-		warnings = append(warnings, fmt.Sprintf("%.300q may have lines twice or lack some, as it lies outside the script's folders and a resume changed it again", path))
+		warnings = append(warnings, fmt.Sprintf("%.300q may have lines twice, as it lies outside the script's folders and a resume added to it again", path))
 	}
 	for _, each := range n.Unkept[:min(len(n.Unkept), MaxNoticed)] {
 		warnings = append(warnings, each.String())

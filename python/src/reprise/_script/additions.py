@@ -9,12 +9,9 @@ So its user is told where the new ones begin.
 
 import json
 import os
-import re
 import sys
-import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -28,14 +25,11 @@ from .versions import looking, unwatched
 _MAX_WATCHED = 1000
 # The rest of /dev is the system's, but this is a common scratch folder.
 _IN_MEMORY = "/dev/shm/"
-_LOG = re.compile(r"(^|[/._-])(logs?|stderr|stdout)([._-][^/]*)?$|(^|/)logs?/[^/]*$|\.err$", re.IGNORECASE)
 
 _seen: set[str] = set()
 _unmarked: dict[str, None] = {}
 _read: set[str] = set()
 """Has the last names of the files that the script has read. It may add only what such a file lacks."""
-_unreadable: dict[str, str] = {}
-"""Has the logs behind links that get lines again, each with why no result may rest on it."""
 _continued: set[str] = set()
 
 
@@ -61,14 +55,9 @@ def watched() -> Iterator[None]:
                     _unmarked.pop(path, None)
 
 
-def is_outer(path: str) -> bool:
-    """Says whether a path without links is the researcher's, and lies outside the script's folders."""
-    return not names.root_of(path) and (path.startswith(_IN_MEMORY) or reads.is_data(path))
-
-
 def _check(given: str, *, adds: bool) -> None:
-    path = os.path.realpath(given)
-    if path in _seen or not is_outer(path):
+    path, homes = os.path.realpath(given), [*map(os.path.realpath, contents.homes)]
+    if path in _seen or names.root_of(path) or not (path.startswith(_IN_MEMORY) or reads.is_data(path)):
         return
     note, it = _note_of(path), version_of(path)
     first = size = it.size if it else 0
@@ -80,28 +69,14 @@ def _check(given: str, *, adds: bool) -> None:
     _seen.add(path)
     _unmarked[path] = None
     if adds and start != host.START and size not in (0, first) and not note.with_suffix(".steps").exists():
-        _warn_or_stop(given, path, first)
-    note.write_text(json.dumps([first, host.START]))
-
-
-def is_log(given: str) -> bool:
-    """Its lines tell what happened, and in a resume that does happen again."""
-    callers = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(sys._getframe()))
-    return bool(_LOG.search(given)) or any(each in ("logging", "logging.handlers") for each in islice(callers, 8))
-
-
-def _warn_or_stop(given: str, path: str, first: int) -> None:
-    what = f"an earlier start has added to {path}, which lies outside the script's folders"
-    homes, is_table = (*contents.homes, *map(os.path.realpath, contents.homes)), not is_log(given)
-    is_linked = any(names.is_within(os.path.abspath(given), home) for home in homes)  # noqa: PTH100
-    if is_linked and Path(given).name not in _read:
-        advice = f"if all after its first {first} bytes is this job's, remove that, or else resume with --in-place"
-        _unreadable[path] = f"{what}, behind a link; {advice} to add again"
-        if is_table:
-            names.stop(_unreadable[path])
-    host.tell("note", name=f"This start may repeat lines, as {what}.".encode(errors="replace").decode())
-    if is_table:
+        what = f"an earlier start has added to {path}, which lies outside the script's folders"
+        is_linked = any(names.is_within(os.path.abspath(given), home) for home in (*contents.homes, *homes))  # noqa: PTH100
+        if is_linked and Path(given).name not in _read:
+            advice = f"if all after its first {first} bytes is this job's, remove that, or else resume with --in-place"
+            names.stop(f"{what}, behind a link; {advice} to add again")
+        host.tell("note", name=f"This start may repeat lines, as {what}.".encode(errors="replace").decode())
         host.tell("repeats", name=path.encode(errors="replace").decode())
+    note.write_text(json.dumps([first, host.START]))
 
 
 def _tell_of_old_lines(given: str) -> None:
@@ -129,8 +104,6 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
         with suppress(OSError, ValueError), unwatched():  # The call itself says what is wrong with it.
             if event == "open" and isinstance(args[0], str | bytes | os.PathLike) and not args[2] & os.O_WRONLY:
                 _read.add(os.fsdecode(args[0]).rpartition("/")[2])
-                if why := _unreadable and _unreadable.get(os.path.realpath(os.fsdecode(args[0]))):
-                    names.stop(why)
             for given in changed_by(event, args):
                 _check(given, adds=event == "open" and bool(args[2] & os.O_APPEND))
 

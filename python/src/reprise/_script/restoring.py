@@ -3,7 +3,7 @@
 import os
 import stat
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -176,11 +176,7 @@ def plan_repeat(answer: Json, changes: list[Json]) -> Plan | None:
                 plan.append(action)
             elif old and new:
                 agree = agree and _adds(old) and _adds(new)  # What does not repeat may be logged, as it may be printed.
-            elif (
-                ("stray" in answer or "scratch" in answer)
-                and host.SETTING["isolated"]
-                and (action := _exchange(old, new))
-            ):
+            elif "stray" in answer and host.SETTING["isolated"] and (action := _exchange(old, new)):
                 plan.append(action)
             elif it := old or new:
                 is_there = it.get("company") and (it is new or (_after(it) == GONE) != os.path.lexists(path))
@@ -236,18 +232,11 @@ def carry_out(plan: Plan, kept: list[bytes]) -> None:
                 host.tell("file", name="restored", body={"paths": names.encoded(*apart), "ran": ran})
 
 
-def fresh_times(recorded: Iterable[int]) -> dict[int, int]:
-    """Has a present time for each recorded one, in the same order."""
-    began = max(time.time_ns(), names.latest_time + _TIME_STEP_NS)
-    times = {at: began + n * _TIME_STEP_NS for n, at in enumerate(sorted({*recorded}))}
-    names.latest_time = max(times.values(), default=names.latest_time)
-    return times
-
-
 def _date(changes: list[Json]) -> None:
     """Gives the files the present time, in the order of their recorded ones. Those that had an older time get that."""
     made = {path_of(each): each for each in changes if each.get("at") and _after(each) != GONE}
-    times = fresh_times(each["at"] for each in made.values())
+    began = max(time.time_ns(), names.latest_time + _TIME_STEP_NS)
+    times = {at: began + n * _TIME_STEP_NS for n, at in enumerate(sorted({each["at"] for each in made.values()}))}
     dates = {path: each["at"] if each.get("dated") else times[each["at"]] for path, each in made.items()}
     for path, each in made.items():  # A folder has the time of its last new entry.
         if (folder := str(Path(path).parent)) not in made and (each.get("found") == GONE or each.get("anew")):
@@ -255,6 +244,7 @@ def _date(changes: list[Json]) -> None:
     for path, at in dates.items():
         with suppress(PermissionError):  # Only its owner may.
             os.utime(path, ns=(at, at), follow_symlinks=False)
+    names.latest_time = max(times.values(), default=names.latest_time)
 
 
 def _clear(change: Json) -> None:

@@ -1,4 +1,4 @@
-"""Finds whether a step changed scratch files in a sandbox. Those end with it, so a resume must make them again.
+"""Finds whether a step changed scratch files in a sandbox. Those end with it, so only the call can make them again.
 
 Its entry names one of them as its ``stray``. Files elsewhere outlast a start, and are no reason to run a step again:
 it would find them as later steps, or the user, have left them.
@@ -28,17 +28,15 @@ _libraries_own: set[str] = set()
 """Has the temporary files and folders that libraries have made, whose names no other start knows."""
 
 
-def is_librarys(path: str) -> bool:
-    """Linux keeps semaphores among the scratch files."""
-    return path.startswith("/dev/shm/sem.") or not _libraries_own.isdisjoint(map(str, (path, *Path(path).parents)))
-
-
 def _is_stray(path: str) -> bool:
     if any(names.is_within(path, os.path.realpath(home)) for home in contents.homes):
         return False
-    if is_librarys(path) or not any(names.is_within(path, top) for top in sandbox.SCRATCH):
+    if not _libraries_own.isdisjoint(map(str, (path, *Path(path).parents))):
         return False
-    return path.startswith("/dev/shm/") or reads.is_data(path)
+    if not any(names.is_within(path, top) for top in sandbox.SCRATCH):
+        return False
+    # Linux keeps semaphores among these scratch files.
+    return not path.startswith("/dev/shm/sem.") if path.startswith("/dev/shm/") else reads.is_data(path)
 
 
 def _scratch() -> list[str]:

@@ -46,3 +46,13 @@ It shared the machine with testers, the cases and 5,000 seeds, at a load average
 ## d04e8989: passed twice, in 17 and 19 minutes
 
 The second run was on another machine. That makes three passes in a row.
+
+## 3c14bc80: its real half failed
+
+It shared the machine with testers, at a load average of 300 to 650. The simulated half had passed at b4f25f2e.
+
+| Test | Cause |
+|---|---|
+| `TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem` | It holds up a notice on purpose, and still expected the unshare to be confirmed. That failed every time, and its author had not run the package. |
+| `TestAFileThatALogNamesReadsAsLostAndNotAsUnknown` | [A lagging node denied a file that the log names](bugs/a-lagging-node-denied-a-file-that-the-log-names.md). Fixed in the product. |
+| `test_an_isolated_process_that_keeps_the_lock_is_not_taken_for_paused` | By the code, the command had lost over a tenth of its window of 10 s, and so was rightly not blamed. No log was kept to confirm that. The window is now 40 s. The bug that it guards against loses all of any window. |

@@ -629,8 +629,9 @@ def test_a_command_is_not_blamed_for_a_pause_of_its_isolated_process(client, lab
 
 
 def test_an_isolated_process_that_keeps_the_lock_is_not_taken_for_paused(client, lab):
-    with client.session("lab/aer", 10) as session:
-        (outcome,) = session.submit([ENDLESS], shots=1).result(60)
+    # A command that truly loses a tenth of its window is not blamed, and a crowded machine can take a second.
+    with client.session("lab/aer", 40) as session:
+        (outcome,) = session.submit([ENDLESS], shots=1).result(120)
     assert "needs more than its window" in outcome.error
 
 

@@ -31,7 +31,7 @@ func (c *Client) Search(ctx context.Context, where ...string) iter.Seq2[*reprise
 	}
 }
 
-// ErrUnarchived follows an unshare, a hold or a revocation that a restore would undo, since the archive is down.
+// ErrUnarchived follows an unshare, a demotion to reader, a hold or a revocation that a restore would undo, since the archive is down.
 var ErrUnarchived = errors.New("the change is in force, but is not confirmed: it has not reached the archive, so a recovery or a restore would undo it; repeat it once the archive is back")
 
 // Amend changes a job's tags, or whom it is shared with. It names the revision itself, so that no slow attempt can undo a later change.
@@ -49,7 +49,7 @@ func (c *Client) Amend(ctx context.Context, change *reprisev1.AmendJobRequest) (
 			revision = response.Job.Revision
 		}
 	})
-	if err == nil && unarchived && (len(change.Unshare) > 0 || change.GetHold()) {
+	if err == nil && unarchived && (len(change.Unshare)+len(change.ReadableBy) > 0 || change.GetHold()) {
 		err = ErrUnarchived
 	}
 	return job, err

@@ -23,7 +23,7 @@ const (
 	noticesEvery, mendNoticesEvery = 500 * time.Millisecond, 10 * time.Second
 	// archiveWait is how long a round of notices is waited for.
 	archiveWait = 2 * time.Second
-	// confirmWait is how much longer a revocation waits, before it is called unarchived.
+	// confirmWait is how much longer a revocation waits for an archive that makes no progress, before it is called unarchived.
 	confirmWait = 3 * time.Second
 	// outOfTouchAfter this long without a new epoch, a node looks to the archive for what its peers cannot tell it.
 	outOfTouchAfter = 1200 * time.Millisecond
@@ -43,6 +43,8 @@ type notices struct {
 	read atomic.Bool
 	// asked counts the rounds that have been waited for, and posted is that count at the start of the last that succeeded.
 	asked, posted atomic.Uint64
+	// progress counts the notices that have been written or read.
+	progress atomic.Uint64
 	// researchers has their revoked tokens by id, which the book does not keep. Only a recovery needs them.
 	researchers sync.Map
 }
@@ -119,9 +121,12 @@ func (n *notices) awaitRound() {
 
 // Unarchived implements access.Memory.
 func (n *notices) Unarchived() bool {
-	due := n.asked.Load()
+	due, seen := n.asked.Load(), n.progress.Load()
 	for end := time.Now().Add(confirmWait); n.posted.Load() < due && time.Now().Before(end); {
 		time.Sleep(noticesEvery / 10)
+		if now := n.progress.Load(); now != seen {
+			seen, end = now, time.Now().Add(confirmWait)
+		}
 	}
 	return n.posted.Load() < due
 }
@@ -164,6 +169,7 @@ func (o *Options) board(kept *archive.Archive) *archive.Board {
 // follow tries again after any error, which the archiver reports.
 func (n *notices) follow(ctx context.Context, board *archive.Board, epoch func() uint64) {
 	mended := time.Now()
+	board.Progress = func() { n.progress.Add(1) }
 	for known, moved, read := epoch(), time.Now(), false; ; {
 		done := make(chan struct{})
 		select {

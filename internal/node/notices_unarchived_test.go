@@ -34,3 +34,24 @@ func TestARevocationIsUnarchivedUntilARoundAfterItSucceeds(t *testing.T) {
 		}
 	})
 }
+
+func TestARevocationWaitsWhileTheArchiveMakesProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(notices)
+		n.asked.Add(1)
+		var round sync.WaitGroup
+		defer round.Wait()
+		round.Go(func() {
+			n.post(func() error {
+				for range 20 {
+					time.Sleep(time.Second)
+					n.progress.Add(1)
+				}
+				return nil
+			})
+		})
+		if n.Unarchived() {
+			t.Error("a long round does not confirm it")
+		}
+	})
+}

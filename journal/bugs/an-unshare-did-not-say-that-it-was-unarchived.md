@@ -6,8 +6,8 @@
 
 **Cause.** The gateway waits 2 s for [the notice](a-recovery-undid-an-unshare-or-a-hold.md), and then answered alike whether or not it was posted.
 
-**Fix.** The change takes effect, but is not confirmed. The gateway waits up to 5 s for the archive, and its answer then has `unarchived`, as has that of a token's revocation. The command fails, Go returns `ErrUnarchived`, and Python raises `Unavailable`.
-A repeated request posts the notice again, and the node keeps trying by itself.
+**Fix.** The change takes effect, but is not confirmed. The gateway waits until the archive [has taken nothing for 5 s](a-sound-archive-left-changes-unconfirmed.md), and its answer then has `unarchived`, as has that of a token's revocation. The command fails, Go returns `ErrUnarchived`, and Python raises `Unavailable`.
+The node keeps trying by itself, and a repeated request waits for the notice again.
 
 | Rejected | Why |
 |---|---|
@@ -20,4 +20,4 @@ A script's own `hold` is not failed, since jobs go on while the archive is down.
 
 **Tests.** `TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived`, `TestAnUnshareOrAHoldSaysUntilItsNoticeIsArchived` and `TestARevocationIsUnarchivedUntilARoundAfterItSucceeds`.
 
-**Left.** Clients of the last release, a removal of a node, the revocation of a node's key and the demotion of someone to a reader still report success.
+**Left.** Clients of the last release, a removal of a node and the revocation of a node's key still report success.

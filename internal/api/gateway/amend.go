@@ -80,9 +80,10 @@ func (g *Gateway) amend(ctx context.Context, req *reprisev1.AmendJobRequest) (*r
 	} else if err := g.door.spend(caller, controls, max(named, 1), 0); err != nil {
 		return nil, err
 	}
+	ctx = withLetters(ctx)
 	amended, err := g.amendStudy(ctx, &amending{req: req}, g.control)
 	// Scripts go on while the archive is down.
-	if unposted := g.outbox.flush(ctx, req); amended != nil {
+	if unposted := g.outbox.flush(ctx); amended != nil {
 		amended.Unarchived = unposted && access.CallerOf(ctx).Job == 0
 	}
 	return amended, err

@@ -165,7 +165,6 @@ func (g *Gateway) amendAgain(ctx context.Context, id uint64, notices []notice, s
 		if revision == job.Revision && changesNothing(next, job) && (saved > 0 || job.Members == nil || proto.Size(lost) == 0) {
 			if repeated != nil { // This lineage may be given up in its turn.
 				g.notify(ctx, job, repeated, controllers)
-				g.outbox.rouse()
 			}
 			return nil
 		} else if job.Revision < saved {

@@ -16,9 +16,12 @@ import (
 
 // postNotices stands in for an archive that has been begun, which these clusters lack. One that a test has named takes none.
 func (c *testCluster) postNotices(g *Gateway) {
-	take := func(context.Context, []archive.Amendment) error {
+	take := func(_ context.Context, notices []archive.Amendment, posted func(int)) error {
 		if c.archive != "" || c.refusesNotices.Load() {
 			return history.ErrNoArchive
+		}
+		for i := range notices {
+			posted(i)
 		}
 		return nil
 	}
@@ -61,5 +64,15 @@ func TestAnUnshareIsNotConfirmedBeforeItsNoticeIsArchived(t *testing.T) {
 	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{SharedWith: []string{"bob"}}})).Id
 	if _, err := c.operator.Amend(ctx, &reprisev1.AmendJobRequest{Job: job, Unshare: []string{"bob"}}); err == nil {
 		t.Error("it succeeds, though no archive has word of it")
+	}
+}
+
+func TestADemotionIsNotConfirmedBeforeItsNoticeIsArchived(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	c.refusesNotices.Store(true)
+	job := must(c.operator.Submit(ctx, &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{SharedWith: []string{"bob"}}})).Id
+	if _, err := c.operator.Amend(ctx, &reprisev1.AmendJobRequest{Job: job, ReadableBy: []string{"bob"}}); !errors.Is(err, client.ErrUnarchived) {
+		t.Errorf("a demotion gives %v", err)
 	}
 }

@@ -75,7 +75,7 @@ func (g *Gateway) amendStudy(ctx context.Context, last *amending, save controlSa
 	changed := slices.DeleteFunc(append(earlier, last), func(a *amending) bool { return !a.stands() })
 	date := sync.OnceValue(func() *historypb.NoticeDate { return g.noticeDate(ctx) })
 	for _, a := range changed {
-		g.notifyOn(date, a.job, a.req, a.controllers)
+		g.notifyOn(ctx, date, a.job, a.req, a.controllers)
 	}
 	for i := 0; i < len(changed) && goesOn && err == nil; i++ {
 		err = g.amendMembers(ctx, changed[i].job, changed[i].req)

@@ -43,20 +43,26 @@ type Amendment struct {
 	Ancestor, Unheeded bool
 }
 
-// PostAmendments writes notices for the archive's reader.
-func (a *Archive) PostAmendments(ctx context.Context, notices []Amendment) error {
+// PostAmendments writes notices for the archive's reader, and calls posted with the index of each that is there.
+func (a *Archive) PostAmendments(ctx context.Context, notices []Amendment, posted func(int)) error {
 	ctx = store.Steady(ctx)
 	if standing, err := a.readersStanding(ctx); !standing.Named {
 		return cmp.Or(err, history.ErrBehind)
 	}
 	var steps []func() error
-	for _, n := range notices {
+	for i, n := range notices {
 		key := fmt.Sprintf("%s%s/%d-%016x", amendmentsFolder, a.Lineage(), n.Submitted, model.Checksum(model.Marshal(n.Change)))
 		dated := proto.CloneOf(n.Change)
 		dated.ProtoReflect().SetUnknown(model.Marshal(n.Date))
-		steps = append(steps, func() error { return a.ensureMessage(ctx, key, dated, new(reprisev1.AmendJobRequest)) })
+		steps = append(steps, func() error {
+			err := a.ensureMessage(ctx, key, dated, new(reprisev1.AmendJobRequest))
+			if err == nil {
+				posted(i)
+			}
+			return err
+		})
 	}
-	return a.together(steps)
+	return a.togetherUpTo(NoticesAtOnce, steps)
 }
 
 // readersStanding is Belongs for the archive's reader, once that knows its lineage.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,6 +35,9 @@ type Notices struct {
 // and they lie outside every lineage, so that what one has revoked stays revoked in all.
 // It is not safe for concurrent use.
 type Board struct {
+	// Progress may be nil. It is called, from any goroutine, for each notice that is new to the board, once that is written or read.
+	Progress func()
+
 	archive *Archive
 	cluster Cluster
 	folder  string
@@ -45,6 +49,8 @@ type Board struct {
 const (
 	noticesPrefix = "notices-"
 	mendedAtOnce  = 32
+	// NoticesAtOnce is how many are written or read side by side. They are small, and people wait for them.
+	NoticesAtOnce = 64
 )
 
 // noticeName matches no temporary file.
@@ -105,20 +111,47 @@ func (a *Archive) InheritRevocations(ctx context.Context, scope string, tokens [
 
 // Mend reads a few of the notices that the archive has had, and writes again those that are lost.
 func (b *Board) Mend(ctx context.Context) error {
-	ctx, looked := store.Steady(ctx), 0
+	ctx = store.Steady(ctx)
+	var steps []func() error
 	for name, notice := range b.held { // Each call draws others.
 		if token, _ := notice.(*journalpb.Token); token != nil && bearer.Lapsed(token, time.Now().UnixNano()) {
 			continue
 		}
-		err := b.archive.readMessage(ctx, b.folder+name, notice.ProtoReflect().New().Interface())
-		if IsLoss(err) {
-			_, err = b.write(ctx, name, notice)
+		steps = append(steps, func() error {
+			err := b.archive.readMessage(ctx, b.folder+name, notice.ProtoReflect().New().Interface())
+			if IsLoss(err) {
+				_, err = b.write(ctx, name, notice)
+			}
+			return err
+		})
+		if len(steps) == mendedAtOnce {
+			break
 		}
-		if looked++; err != nil || looked == mendedAtOnce {
+	}
+	return b.archive.togetherUpTo(mendedAtOnce, steps)
+}
+
+// takeAll gets notices side by side, and takes those that it has got, even if another has failed. One that is nil is passed over.
+func (b *Board) takeAll(names []string, get func(name string) (proto.Message, error)) error {
+	got, steps := make([]proto.Message, len(names)), make([]func() error, len(names))
+	for i, name := range names {
+		steps[i] = func() error {
+			notice, err := get(name)
+			if err == nil && notice != nil {
+				if got[i] = notice; b.Progress != nil {
+					b.Progress()
+				}
+			}
 			return err
 		}
 	}
-	return nil
+	err := b.archive.togetherUpTo(NoticesAtOnce, steps)
+	for i, notice := range got {
+		if notice != nil {
+			b.take(names[i], notice)
+		}
+	}
+	return err
 }
 
 func (b *Board) write(ctx context.Context, name string, notice proto.Message) (stored proto.Message, _ error) {
@@ -146,15 +179,9 @@ func (b *Board) Post(ctx context.Context, own Notices) error {
 	for _, token := range own.Tokens {
 		news["token-"+token.Id] = token
 	}
-	for name, notice := range news {
-		if b.held[name] != nil {
-			continue
-		}
-		stored, err := b.write(ctx, name, notice)
-		if err != nil {
-			return err
-		}
-		b.take(name, stored)
+	maps.DeleteFunc(news, func(name string, _ proto.Message) bool { return b.held[name] != nil })
+	if err := b.takeAll(slices.Sorted(maps.Keys(news)), func(name string) (proto.Message, error) { return b.write(ctx, name, news[name]) }); err != nil {
+		return err
 	}
 	_ = b.dropLapsed(ctx) // The next call tries again, and no notice is the less posted.
 	return nil
@@ -204,19 +231,21 @@ func (b *Board) Read(ctx context.Context) (Notices, error) {
 		return b.known, err
 	}
 	names, err := b.archive.list(ctx, b.folder)
-	for _, name := range names {
+	names = slices.DeleteFunc(names, func(name string) bool {
 		kind := noticeName.FindStringSubmatch(name)
-		if kind == nil || b.held[name] != nil || kind[1] == "growth" && (b.cluster.Blank() || !strings.HasPrefix(name, b.growthPrefix())) {
-			continue
+		return kind == nil || b.held[name] != nil || kind[1] == "growth" && (b.cluster.Blank() || !strings.HasPrefix(name, b.growthPrefix()))
+	})
+	unread := b.takeAll(names, func(name string) (proto.Message, error) {
+		kind := noticeName.FindStringSubmatch(name)[1]
+		notice := map[string]proto.Message{"refusals": new(journalpb.Topology), "growth": new(journalpb.Growth), "token": new(journalpb.Token)}[kind]
+		if err := b.archive.readMessage(ctx, b.folder+name, notice); errors.Is(err, errDamaged) {
+			return nil, nil // A node that knows what it said writes it again.
+		} else if err != nil {
+			return nil, b.archive.unreadable(err)
 		}
-		notice := map[string]proto.Message{"refusals": new(journalpb.Topology), "growth": new(journalpb.Growth), "token": new(journalpb.Token)}[kind[1]]
-		if err := b.archive.readMessage(ctx, b.folder+name, notice); err == nil {
-			b.take(name, notice)
-		} else if !errors.Is(err, errDamaged) { // A node that knows what it said writes it again.
-			return b.known, b.archive.unreadable(err)
-		}
-	}
-	return b.known, err
+		return notice, nil
+	})
+	return b.known, cmp.Or(unread, err)
 }
 
 func (b *Board) take(name string, notice proto.Message) {

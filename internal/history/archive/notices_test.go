@@ -4,12 +4,15 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/bearer"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 )
 
 func TestOnlyTheNoticesOfLapsedTokensAreDeleted(t *testing.T) {
@@ -70,4 +73,29 @@ func TestALostNoticeOrFirstTokenIsWrittenAgain(t *testing.T) {
 			t.Errorf("for the first token %q: %v", hash, err)
 		}
 	}
+}
+
+func TestNoticesAreWrittenReadAndMendedSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 250 * time.Millisecond
+		objects, release := store.NewMemory()
+		defer release()
+		ours, ctx := &owner{id: "ours"}, t.Context()
+		kept, err := Open(objects.Location())
+		noError(t, err)
+		defer kept.Close()
+		noError(t, kept.createMessage(ctx, ownerKey, &journalpb.ArchiveOwner{Format: rootFormat, Name: ours.Name()}, new(journalpb.ArchiveOwner)))
+		var own Notices
+		for i := range 40 {
+			own.Tokens = append(own.Tokens, &journalpb.Token{Id: strconv.Itoa(i)})
+		}
+		objects.SetRoundTrip(trip)
+		began, reader := time.Now(), kept.Board(ours, "")
+		noError(t, kept.Board(ours, "").Post(ctx, own))
+		read, err := reader.Read(ctx)
+		noError(t, errors.Join(err, reader.Mend(ctx)))
+		if took := time.Since(began); len(read.Tokens) != len(own.Tokens) || took > 12*trip {
+			t.Errorf("%d notices are read, and all took %v", len(read.Tokens), took)
+		}
+	})
 }

@@ -116,7 +116,10 @@ func (a *Archiver) securePacks(ctx context.Context, segment *historypb.Summary, 
 }
 
 // together takes as many steps at once as suit the store, and begins none after one has failed.
-func (a *Archive) together(steps []func() error) error {
+func (a *Archive) together(steps []func() error) error { return a.togetherUpTo(a.Width(), steps) }
+
+// togetherUpTo is together with a limit of its own, for a store that takes more than one call at a time.
+func (a *Archive) togetherUpTo(limit int, steps []func() error) error {
 	if a.Width() == 1 {
 		for _, step := range steps {
 			if err := step(); err != nil {
@@ -126,7 +129,7 @@ func (a *Archive) together(steps []func() error) error {
 		return nil
 	}
 	running, sound := errgroup.WithContext(context.Background())
-	running.SetLimit(a.Width())
+	running.SetLimit(limit)
 	for _, step := range steps {
 		running.Go(func() error {
 			if err := sound.Err(); err != nil {

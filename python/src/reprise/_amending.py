@@ -33,6 +33,6 @@ def amend(call: Callable[[Json], Json], change: Json, revision: int = 0) -> Json
     """Calls AmendJob until it has named the job's present revision, and returns that response."""
     while (response := call(change | {"revision": revision})).get("stale"):
         revision = int(response["job"].get("revision", 0))
-    if response.get("unarchived") and (change.get("unshare") or change.get("hold")):
+    if response.get("unarchived") and (change.get("unshare") or change.get("readableBy") or change.get("hold")):
         raise Unavailable("unavailable", UNARCHIVED)
     return response

@@ -6,12 +6,11 @@
 
 **Cause.** The kit forgot a job only if the error's text matched a pattern, and it asked inside each command.
 
-**Fix.** No text is read. A job is gone if the error's class or HTTP status says so, or if it began over an hour ago. Any other error is doubt. That lasts 30 s, unless the error's class or status shows an outage. The note stays until the next command, when the vendor is asked once more.
+**Fix.** No text is read. A job is gone if the error's class or HTTP status says so, or if it began over an hour ago. Any other error is doubt.
 The kit first asks in the device's check, so meanwhile the device is down, with that reason. It still cancels only when it is given a command, since a standby that loses calls `check` too.
 
-**A first fix was worse.** It took any plain error that lasted 10 s for a denial. An independent tester (a model) had a library word a short outage so, and the next job started beside the old one. A device that is down costs only time.
+**A first fix was worse.** It took any plain error that lasted 10 s for a denial. An independent tester (a model) had a library word a short outage so, and the next job started beside the old one. A device that is down costs only time. [A limit of 30 s](one-throttled-request-let-two-jobs-overlap.md) failed likewise.
 
-**Tests.** `test_only_an_outage_keeps_a_device_down_for_long`, `test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone`, `test_a_job_is_not_forgotten_for_an_error_that_passes`, `test_a_job_that_a_crash_has_left_ends_before_the_next_starts`.
+**Tests.** `test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone`, `test_a_job_is_not_forgotten_for_an_error_that_passes`, `test_a_job_that_a_crash_has_left_ends_before_the_next_starts`.
 
-**Cost.** If a vendor denies a recent job by a plain exception, the device is down for 30 s. An hour, as at first, was worse than the last release, which never waited.
-Nothing tells such a denial from an outage in the same words. So if one of those lasts over 30 s, while the backend's status is sound and it takes new jobs, the old job is not cancelled. Nor is one that began over an hour ago, if its vendor cannot be asked.
+**Cost.** If a vendor denies a recent job by a plain exception, the device is down for the rest of that hour, or until the provider deletes the note. A job that began over an hour ago is not cancelled if its vendor cannot be asked.

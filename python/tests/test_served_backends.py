@@ -361,31 +361,24 @@ def test_a_job_that_a_crash_has_left_is_forgotten_only_if_it_is_gone(
     assert any(tmp_path.glob("*/*/*")) != is_forgotten
 
 
-@pytest.mark.parametrize("error", [QiskitError("no such job"), ConnectionError()])
-@pytest.mark.parametrize("comes_back", [False, True])
-def test_only_an_outage_keeps_a_device_down_for_long(monkeypatch, tmp_path, error, comes_back):
-    def fail(_):
-        raise error
+@pytest.mark.parametrize("error", [answered(429), QiskitError("try again"), ConnectionError()])
+def test_one_failed_request_long_after_a_crash_lets_no_jobs_overlap(monkeypatch, tmp_path, error):
+    def retrieve(_):
+        if errors:
+            raise errors.pop()
+        return old
 
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    (vendor := Vendor()).retrieve_job = fail
-    (device := BackendDevice("q", vendor))._note.write(old := Job(vendor, "old"))
-    old.state = JobStatus.RUNNING
-    with pytest.raises(RepriseError, match="may still run"):
-        device.check()
+    errors, old = [], Job(vendor := Vendor(), "old")
+    vendor.retrieve_job, old.state = retrieve, JobStatus.RUNNING
+    (device := BackendDevice("q", vendor))._note.write(old)
+    device.check()
     for path in tmp_path.glob("*/*/*"):
         os.utime(path, (time.time() - 60,) * 2)
-    outcome = (
-        pytest.raises(RepriseError, match="may still run") if isinstance(error, ConnectionError) else nullcontext()
-    )
-    with outcome:
-        device.check()
-    if comes_back:
-        vendor.retrieve_job, outcome = lambda _: old, nullcontext()
-    with outcome:
-        assert device.run(command(1)).shots == ["01"] * SHOTS
-        assert not any(tmp_path.glob("*/*/*"))
-    assert (old.state == JobStatus.CANCELLED) == comes_back
+    errors.append(error)
+    assert device.run(command(1)).shots == ["01"] * SHOTS
+    assert not errors
+    assert old.state == JobStatus.CANCELLED
 
 
 def test_a_job_is_not_forgotten_for_an_error_that_passes():

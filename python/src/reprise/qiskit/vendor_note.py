@@ -6,18 +6,15 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 from qiskit.providers import BackendV2, JobV1
 
 from ..errors import RepriseError
-from .vendor_errors import is_lost, is_missing, patiently
+from .vendor_errors import is_missing, patiently
 
-# No job is doubted for longer than this from its start.
+# Any error may be an outage, but may also be how a vendor denies an old job. This counts from the job's start.
 _DOUBTED_FOR_S = 3600
-# An error that shows no outage may be how a vendor denies a job. This counts from the first question about it.
-_DENIED_AFTER_S = 30
 _log = logging.getLogger("reprise.provider")
 
 
@@ -35,7 +32,6 @@ class JobNote:
     def __init__(self, device: str, backend: BackendV2) -> None:
         state = os.environ.get("XDG_STATE_HOME") or _home() / ".local/state"
         self._path = Path(state, "reprise", "vendor-jobs", hashlib.sha256(os.fsencode(device)).hexdigest()[:32])
-        self._asked = self._path.with_suffix(".asked")
         self._retrieve: Callable[[str], JobV1] | None = None
         with suppress(Exception):
             self._retrieve = getattr(backend, "retrieve_job", None) or backend.service.job
@@ -52,7 +48,7 @@ class JobNote:
             _log.warning("cannot note a vendor's job, which would go on after a crash; set XDG_STATE_HOME: %s", error)
 
     def left(self) -> JobV1 | None:
-        """Returns the job that nobody has seen end. Raises while the vendor may yet give word of it."""
+        """Returns the job that nobody has seen end. Raises if that is recent, and the vendor gives no word of it."""
         job_id, age = "", 0.0
         with suppress(OSError):
             job_id, age = self._path.read_text(), time.time() - self._path.stat().st_mtime
@@ -61,13 +57,9 @@ class JobNote:
         _log.warning(
             "the vendor's job %s may still run, so no other starts; delete %s to forget it", job_id, self._path
         )
-        denied_at = self._first_asked(job_id) + _DENIED_AFTER_S
         try:
-            ask = partial(_found, retrieve, job_id)
-            job = patiently(ask) if time.time() < denied_at else ask()
+            job = patiently(lambda: _found(retrieve, job_id))
         except Exception as error:
-            if age < _DOUBTED_FOR_S and not is_lost(error) and time.time() >= denied_at:
-                return None  # The note stays, so the vendor is asked once more before the next job starts.
             if age < _DOUBTED_FOR_S:
                 raise RepriseError(
                     f"cannot ask the vendor about its job {job_id}, which may still run: {error}"
@@ -80,19 +72,10 @@ class JobNote:
                     self.clear()
         return job
 
-    def _first_asked(self, job_id: str) -> float:
-        """Is on disk, since an isolated device runs its commands in another process than its checks."""
-        try:
-            if not self._asked.exists() or self._asked.read_text() != job_id:
-                self._asked.write_text(job_id)
-            return self._asked.stat().st_mtime
-        except OSError:
-            return time.time()
-
     def clear(self) -> None:
-        for path in (self._path, self._asked) if self._retrieve else ():
+        if self._retrieve:
             with suppress(OSError):
-                path.unlink()
+                self._path.unlink()
 
 
 def _found(retrieve: Callable[[str], JobV1], job_id: str) -> JobV1 | None:

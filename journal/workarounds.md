@@ -27,7 +27,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 
 | Problem | What to do | Marked test |
 |---|---|---|
-| A vendor's job that outlives a crash is not cancelled by a standby on another machine, or if the backend cannot find a job by its id. Nor is it if its vendor [fails with plain exceptions](bugs/a-forgotten-job-blocked-its-device.md) for over 30 s and still takes jobs, or if it began over an hour ago and its vendor cannot be asked. | Set `stops_within`. | `test_so_does_one_that_was_left_on_another_machine` |
+| A vendor's job that outlives a crash is not cancelled by a standby on another machine, or if the backend cannot find a job by its id. Nor is it if it began over an hour ago, and its vendor cannot be asked. | Set `stops_within`. | `test_so_does_one_that_was_left_on_another_machine` |
 | Before `cluster finalize`, or with an agent of the last release, a booking's commands that were sent ahead [still run](bugs/cancelled-commands-ran.md) after their batch is cancelled. They [run out of order](lists-of-circuits.md) after a full mailbox. No outcome shows settings that [change and change back](bugs/an-outcome-lacks-later-settings.md) between two checks of the device. | Release the booking. Stream the shots. | |
 | A command [runs twice](bugs/a-command-that-never-began-was-unknown.md) if someone overwrites its agent's file in `/dev/shm` with an older one. A booking that survives a restore [can repeat work](restore-keeps-the-calendar.md#what-remains). | Never restore that file. Have owners check their bookings. | `TestATraceThatIsOverwrittenWithAnOlderOneIsNotBelieved` |
 | If most journal nodes' clocks are ahead, [they are believed](bugs/a-start-believed-clocks-against-the-workers.md) at a founding, and at a start that hears under two workers' machines. | Check the clocks before a start. | `TestAFoundingBelievesNoClocksThatEveryWorkerContradicts` |
@@ -130,6 +130,9 @@ The rest only delay or refuse work.
 | A cluster that suddenly falls behind [loses the short windows](limits.md#late-news-of-a-short-window) that it has just granted. So does an agent that suddenly hears late of a `movable` window under 250 ms. The time is logged and refunded, though [the benchmark's check](bugs/the-benchmark-misses-a-lost-window.md) may see no cause for it. | Book again, or leave `movable` unset. |
 | If a booking's agent falls silent and the queue then stays busy for two minutes, [the rest of the booking is lost](bugs/a-command-that-never-began-was-unknown.md). | Book again. |
 | While a drain awaits a command on one device, windows on the agent's others pass unused. That time is refunded. | Drain between windows. |
+| Of two standbys, the loser [has called its devices' `check`](bugs/a-hung-standby-shut-out-a-sound-one.md). | Run one standby, or let `check` disturb nothing. |
+| After a crash, a vendor that denies the kit's last job by a plain exception [keeps its device down](bugs/a-forgotten-job-blocked-its-device.md) for up to an hour. | Delete the note that the log names. |
+| If a provider's process is killed, or gets a second signal, while it is being stopped with a command running, its agent stays for about 3 s. A restart in that time exits, saying that the data folder is in use. | Start it again. |
 | A mitigated run without a layout fails if a device with a coupling map joins while it waits, and gets it. | Name the device. |
 | A Qiskit device that reports neither a status nor a result [stays down](limits-of-connectors.md#a-backend-that-never-answers). | Its provider checks the equipment, and restarts the agent. |
 

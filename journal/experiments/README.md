@@ -105,4 +105,8 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [tail-at-a-stop.patch](tail-at-a-stop.patch) has each replica archive its log as it stops. It [saves a lane whose machines are shut down](../stalled-lanes.md#what-is-still-lost), but not one that is killed, and applies to the commit that added it.
 
-[ported-losing-standby-case.patch](ported-losing-standby-case.patch) ports a tester's case of [two standbys](../bugs/a-dying-standby-hid-an-outage.md). It took one that held the devices for under ten seconds for a loser. It now demands that after each drain exactly one other process calls `check`.
+[ported-losing-standby-case.patch](ported-losing-standby-case.patch) ports a tester's case of [two standbys](../bugs/a-dying-standby-hid-an-outage.md). It took one that held the devices for under ten seconds for a loser. It now demands that after each drain exactly one other process calls `check`, which holds only with the next patch.
+
+[one-standby-at-a-time.patch](one-standby-at-a-time.patch) keeps other standbys waiting during one's first check. It [let a hung one shut out a sound one](../bugs/a-hung-standby-shut-out-a-sound-one.md), and applies to the commit that added it.
+
+[vendor-denial-after-30-s.patch](vendor-denial-after-30-s.patch) takes a vendor's plain error for a denial of its job after 30 s. It [let two jobs overlap](../bugs/one-throttled-request-let-two-jobs-overlap.md), and applies to the commit that added it.

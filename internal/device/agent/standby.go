@@ -152,7 +152,7 @@ func NewStandby(env actor.Env, topology *journalpb.Topology, candidate Candidate
 	return &Standby{env: env, topology: topology, candidate: candidate, started: env.Uptime()}
 }
 
-// NewStarter starts one whose turn has come. While its process checks its devices, it keeps their windows waiting, and other standbys off.
+// NewStarter starts one whose turn has come. While its process checks its devices, it keeps their windows waiting.
 func NewStarter(env actor.Env, topology *journalpb.Topology, candidate Candidate) *Standby {
 	s := NewStandby(env, topology, Candidate{Machine: candidate.Machine, Release: candidate.Release})
 	s.starting = true
@@ -236,7 +236,6 @@ func (s *Standby) hear(holder *meshpb.Holder) {
 	}
 	evicts := s.candidate.Insists && s.demands == 0
 	switch refused := holder.TooEarly || holder.Outdated; {
-	case holder.Promised && !s.candidate.Insists: // It would touch the devices, and then lose.
 	case holder.Vacant || holder.Incarnation != 0 && holder.Incarnation == s.candidate.Ended:
 		s.end(&Turn{Claim: &journalpb.Claim{Incarnation: holder.Incarnation}, TakesTerms: true})
 	case evicts && (refused || silence >= aliveWithin):

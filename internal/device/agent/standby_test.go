@@ -70,11 +70,3 @@ func TestAFormerHolderThatLacksADeviceNeitherTakesOverNorExits(t *testing.T) {
 		t.Errorf("for a holder with its own devices, it ended with %v", env.Err)
 	}
 }
-
-func TestAStandbyLeavesAloneTheDevicesThatAnotherIsAboutToClaim(t *testing.T) {
-	env := actortest.NewEnv(agentAddr)
-	agent.NewStandby(env, nil, agent.Candidate{}).Receive(actor.Addr{Node: journalNode}, &meshpb.Holder{Incarnation: 7, Vacant: true, Promised: true})
-	if env.Err != nil {
-		t.Errorf("it ended with %v", env.Err)
-	}
-}

@@ -1,12 +1,14 @@
 package gridhost
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
 	"github.com/reprise-grid/reprise/internal/core/grid"
 	"github.com/reprise-grid/reprise/internal/core/model"
+	"github.com/reprise-grid/reprise/internal/device/agent"
 	"github.com/reprise-grid/reprise/internal/exec/copies"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
 	"github.com/reprise-grid/reprise/internal/gen/meshpb"
@@ -147,21 +149,17 @@ func TestANewLimitLetsALateSuccessorHaveItsFirstCheck(t *testing.T) {
 	}
 }
 
-func TestOneStandbyAtATimeIsCalled(t *testing.T) {
-	w, other := newWatched(), actor.Addr{Node: model.NodeOf(model.Agent, 1).Seat(1), Port: actor.PortMain}
-	isCalled := func(who actor.Addr) bool {
-		w.standBy(who, new(meshpb.StandBy))
-		answer := actortest.Take[*meshpb.Holder](w.env)[0]
-		return answer.Vacant && !answer.Promised
-	}
-	if w.handOver(); !isCalled(seat) || isCalled(other) || !isCalled(seat) {
-		t.Fatal("the first to ask did not get the turn alone")
-	}
-	if w.pass(5*time.Second, w.sayStarting); isCalled(other) {
-		t.Error("another was called during its first check")
-	}
-	if w.pass(2*time.Second, nil); !isCalled(other) {
-		t.Error("no other was called after its death")
+func TestAStandbyWhoseCheckHangsShutsOutNoOther(t *testing.T) {
+	w, sound := newWatched(), actor.Addr{Node: model.NodeOf(model.Agent, 1).Seat(1), Port: actor.PortMain}
+	w.handOver()
+	w.standBy(seat, new(meshpb.StandBy))
+	w.pass(time.Second, w.sayStarting)
+	actortest.Take[*meshpb.Holder](w.env)
+	w.standBy(sound, new(meshpb.StandBy))
+	env := actortest.NewEnv(sound)
+	agent.NewStandby(env, nil, agent.Candidate{}).Receive(actor.Addr{Node: firstJournal}, actortest.Take[*meshpb.Holder](w.env)[0])
+	if _, comes := errors.AsType[*agent.Turn](env.Err); !comes {
+		t.Errorf("the sound one has no turn: %v", env.Err)
 	}
 }
 

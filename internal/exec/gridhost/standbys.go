@@ -39,20 +39,12 @@ type standby struct {
 // call is a standby's turn to take over. It began at the uptime since, and the standby was last known to be starting at renewed.
 type call struct{ since, renewed time.Duration }
 
-func (c call) holds(now, slack time.Duration) bool {
-	return c.renewed != 0 && now < c.renewed+slack && now < c.since+startPatience
+func (c call) holds(now time.Duration) bool {
+	return c.renewed != 0 && now < c.renewed+claimPatience && now < c.since+startPatience
 }
 
 func (a *agentWatch) awaitsStart(now time.Duration) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(a.standbys)), func(s standby) bool { return s.holds(now, claimPatience) && s.since <= a.inTimeAt })
-}
-
-// isPromised reports whether another seat than one has the turn.
-func (a *agentWatch) isPromised(asker model.NodeID, now time.Duration) (promised bool) {
-	for seat, s := range a.standbys {
-		promised = promised || seat != asker && s.holds(now, model.StandbyLease)
-	}
-	return promised
+	return slices.ContainsFunc(slices.Collect(maps.Values(a.standbys)), func(s standby) bool { return s.holds(now) && s.since <= a.inTimeAt })
 }
 
 // standbysOf returns those that are heard, in the order of their seats.
@@ -108,12 +100,12 @@ func (h *Host) standBy(from actor.Addr, m *meshpb.StandBy) {
 	}
 	answer := &meshpb.Holder{
 		Incarnation: holder.Incarnation, Vacant: vacant, Outdated: holder.State == reprisev1.Holding_STATE_OUTDATED,
-		SilentFor: int64(silence), Promised: vacant && a.isPromised(from.Node, now),
+		SilentFor: int64(silence),
 	}
 	if m.Compares && (m.Compared != holder.Incarnation || holder.Incarnation == 0) {
 		answer.Devices = h.grid.Offered(node)
 	}
-	if vacant && !m.Unfit && !answer.Promised && s.renewed == 0 {
+	if vacant && !m.Unfit && s.renewed == 0 {
 		s.call = call{now, now}
 	}
 	h.env.Send(from, answer)

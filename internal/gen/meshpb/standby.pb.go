@@ -133,9 +133,7 @@ type Holder struct {
 	// For how many nanoseconds it has not been heard.
 	SilentFor int64 `protobuf:"varint,5,opt,name=silent_for,json=silentFor,proto3" json:"silent_for,omitempty"`
 	// Its devices' names and domains, if the standby asked.
-	Devices []*reprisev1.Device `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
-	// The devices are vacant, but another process is about to claim them.
-	Promised      bool `protobuf:"varint,7,opt,name=promised,proto3" json:"promised,omitempty"`
+	Devices       []*reprisev1.Device `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,13 +208,6 @@ func (x *Holder) GetDevices() []*reprisev1.Device {
 		return x.Devices
 	}
 	return nil
-}
-
-func (x *Holder) GetPromised() bool {
-	if x != nil {
-		return x.Promised
-	}
-	return false
 }
 
 // From a gateway to the grid host of the control lane's leader.
@@ -329,7 +320,7 @@ const file_reprise_mesh_v1_standby_proto_rawDesc = "" +
 	"\bcompares\x18\x04 \x01(\bR\bcompares\x12\x1a\n" +
 	"\bcompared\x18\x05 \x01(\x06R\bcompared\x12\x14\n" +
 	"\x05unfit\x18\x06 \x01(\bR\x05unfit\x12\x1a\n" +
-	"\bstarting\x18\a \x01(\bR\bstarting\"\xe4\x01\n" +
+	"\bstarting\x18\a \x01(\bR\bstarting\"\xc8\x01\n" +
 	"\x06Holder\x12\x1b\n" +
 	"\ttoo_early\x18\x01 \x01(\bR\btooEarly\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -337,8 +328,7 @@ const file_reprise_mesh_v1_standby_proto_rawDesc = "" +
 	"\boutdated\x18\x04 \x01(\bR\boutdated\x12\x1d\n" +
 	"\n" +
 	"silent_for\x18\x05 \x01(\x03R\tsilentFor\x12,\n" +
-	"\adevices\x18\x06 \x03(\v2\x12.reprise.v1.DeviceR\adevices\x12\x1a\n" +
-	"\bpromised\x18\a \x01(\bR\bpromised\"\r\n" +
+	"\adevices\x18\x06 \x03(\v2\x12.reprise.v1.DeviceR\adevices\"\r\n" +
 	"\vGetHoldings\"\xd8\x01\n" +
 	"\bHoldings\x12A\n" +
 	"\bby_agent\x18\x01 \x03(\v2&.reprise.mesh.v1.Holdings.ByAgentEntryR\abyAgent\x12\x1b\n" +

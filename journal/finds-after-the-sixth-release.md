@@ -58,3 +58,30 @@ Two fixes to scripts were taken out, since the old bugs were less bad. A third, 
 Guessing was again the main cause: which line is a repeat, which error is a denial, which list a vendor would refuse. Both changes to scripts that lost rows or failed an open had their own passing tests, and the first had listed its loss as a limit.
 
 A sixth tester took the agents' fixes of these finds, and is not in the tables. It found two more bugs, both from saving results after a provider's death, and three small faults. [That saving was taken out](bugs/a-dead-providers-agent-let-a-command-run-twice.md). The other fixes of these finds have had no tester.
+
+## The fixes after d04e8989
+
+Nine more independent testers (models) took part. Three took d04e8989, one kept the record of clients' requests, and five took the fixes that followed. Leads that did not repeat are not counted.
+
+| Part | Finds | Caused by a fix | The worst |
+|---|---|---|---|
+| The core's limits, at d04e8989 | 3 | 2 | [Notes overfilled a worker](bugs/notes-overfilled-a-worker.md). |
+| Clients, at d04e8989 | 4 | 1 | [A late share came back](bugs/a-late-change-came-back-in-an-earlier-job.md). |
+| The operator's tools, at d04e8989 | 1 | Not known | A false alarm after a restore |
+| Fixes to brakes, studies and services | 4 | 3 | [A brake failed a job](bugs/a-brake-failed-a-job.md). |
+| Fixes to outages and disks | 2 | 1 | Half-empty disks stayed full. |
+| Fixes to the backup | 5 | 3 | A restore started a leaver's schedules again. |
+| Fixes to agents and kits | 3 | 2 | Two of a vendor's jobs overlapped. |
+| Fixes to scripts | 4 | 3 | A step that ran again destroyed later steps' work. |
+| The record of clients' requests | 1 | 1 | A sound resume exits with 1. |
+| All | 27 | 16 | |
+
+| Kind | Finds | Caused by a fix |
+|---|---|---|
+| Lost data | 1 | 1 |
+| Wrong answers | 8 | 6, two of them only in part |
+| Security, with calls that end a shared service | 7 | 2 |
+| Crashes and hangs | 5 | 4 |
+| Refusals and the rest | 6 | 3 |
+
+Five fixes were taken out again, three to scripts and two to agents, since the old bugs were less bad. The fixes of the last five rows' finds have had no tester.

@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/history/archive/store"
 	"github.com/reprise-grid/reprise/internal/history/historytest"
 	"github.com/reprise-grid/reprise/test/knownbug"
 )
@@ -61,4 +63,28 @@ func TestARestoreEarlyInAStallKeepsWhatTheStalledLanesTailHas(t *testing.T) {
 	if lost := givenUp(t, 5); lost > 2*time.Second {
 		t.Errorf("it gives up %v that the archive has", lost)
 	}
+}
+
+// The revocation of a user travels only in the notices of their tokens, and a notice is written once.
+func TestAUsersRevocationIsArchivedThoughTheirTokenWasRevokedBefore(t *testing.T) {
+	knownbug.Fails(t, "a restore would start her schedules again")
+	synctest.Test(t, func(t *testing.T) {
+		objects, release := store.NewMemory()
+		defer release()
+		kept, err := Open(objects.Location())
+		noError(t, err)
+		ours := &owner{id: "ours"}
+		_, err = kept.name(t.Context(), ours.Name())
+		noError(t, err)
+		board := kept.Board(ours, "")
+		for _, withUser := range []bool{false, true} {
+			noError(t, board.Post(t.Context(), Notices{Tokens: []*journalpb.Token{{Id: "a", User: "ada", WithUser: withUser}}}))
+		}
+		revoked, err := kept.Revocations(t.Context())
+		if noError(t, err); len(revoked) == 0 {
+			t.Fatal("the archive has no notice")
+		} else if !slices.ContainsFunc(revoked, (*journalpb.Token).GetWithUser) {
+			t.Error("a restore would start her schedules again")
+		}
+	})
 }

@@ -158,6 +158,18 @@ def test_a_folder_that_is_carried_off_after_a_crash_has_the_files_that_the_job_r
     assert scripts.resume(first.job, new).lines == ["1 2 3"] and not [*new.glob("inbox/*")]
 
 
+@pytest.mark.known_bug("it succeeds without the large file")
+def test_such_a_folder_lacks_no_file_in_silence_that_was_too_large_for_the_cache(scripts, tmp_path):
+    (scripts.folder / "inbox").mkdir()
+    for name, size in ("1", 300 << 20), ("2", 1), ("3", 1):
+        with (scripts.folder / "inbox" / name).open("wb") as file:
+            file.truncate(size)
+    source = "for name in (names := sorted(os.listdir('inbox'))): os.remove('inbox/' + name), stop()\nprint(*names)"
+    first = scripts.run(HEAD + source)
+    scripts.folder.rename(new := tmp_path / "new")
+    assert scripts.resume(first.job, new).lines != ["2 3"], "it succeeds without the large file"
+
+
 @pytest.mark.parametrize(("hers", "wanted"), [(None, 0o644), (0o600, 0o600)])
 def test_a_backup_by_hard_links_does_not_make_the_crashs_mode_the_users(scripts, tmp_path, hers, wanted):
     first = scripts.run(HEAD + "add(1), os.chmod('rows', 0o755), stop(), add(2), os.chmod('rows', 0o644)")

@@ -34,8 +34,8 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | If a power cut sets the clocks back by between 30 s and 30 days, [windows run late](bugs/windows-ran-late-after-clocks-were-reset.md). | The same | `TestClocksThatAreSetBackByAWeekLetNoWindowRunLate` |
 | A resume can see other state than an unbroken run: a library's settings that a skipped step made, without the cache, a file that it [removed unread](limits.md#a-removed-file-and-a-missing-one), a step's file in another folder that is gone, files' times in a new folder, scratch files on a runner that do not match a step's saved result, or without bubblewrap, a file whose full path another program knows by itself. | Keep steps free of side effects. Install bubblewrap. | `test_a_skipped_step_leaves_a_librarys_setting_as_it_did`, `test_a_resume_has_a_steps_file_that_is_gone_from_another_folder` |
 | A resume that moves a checkout out of its folder leaves the `.git` behind. A large file that it appends to and then removes stays. | Resume with `--in-place`. | `TestARepositoryThatLeavesTheFolderGoesWithItsCheckout` |
-| A resume in a moved folder [lacks a file that the job removed unread](bugs/a-renamed-folder-lacked-what-the-job-had-removed.md), with no warning, if it was too large for the cache. | Put the file back before you resume. | |
-| On a runner, a resume [lacks what a skipped step wrote](bugs/a-step-that-changed-tmp-was-computed-again.md) through a memory map of a file that was already in `/tmp`, with no warning. | Have the step return that data. | |
+| A resume in a moved folder [lacks a file that the job removed unread](bugs/a-renamed-folder-lacked-what-the-job-had-removed.md), with no warning, if it was too large for the cache. | Put the file back before you resume. | `test_such_a_folder_lacks_no_file_in_silence_that_was_too_large_for_the_cache` |
+| On a runner, a resume [lacks what a skipped step wrote](bugs/a-step-that-changed-tmp-was-computed-again.md) through a memory map of a file that was already in `/tmp`, with no warning. | Have the step return that data. | `test_so_does_one_that_writes_through_a_memory_map` |
 | A record [lacks a file](limits.md#who-read-a-file) that another program or compiled code has read. Nothing says so if it lies outside the script's folders, or on macOS. | Pass every data file with `--input`. | `test_so_is_one_in_another_folder` |
 | Up to a second of a stall [is charged](bugs/a-stall-inside-a-window-is-charged.md). Refunded time [still counts as use](bugs/time-lost-to-a-drain-was-charged.md) in the queue, unless it was a wait for an agent's successor. | Ask an operator for more quota. | `TestAStallOfUnderASecondInsideAWindowIsTold` |
 | A change to a study that is refused or stale [may stand in part](bugs/a-rival-split-a-change-to-a-study.md), if two other changes met it, or one did while its node was paused. A repeated submission with `hold` holds again a source that has been released since. | Ask again, as the clients do. Release the source again. | `TestARepeatedSubmissionLeavesAReleasedSourceAlone` |
@@ -49,6 +49,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | Problem | What to do | Marked test |
 |---|---|---|
 | After someone leaves, their schedules [charge their project](limits.md#a-leaver-who-never-calls-again) for 30 days, and their other jobs to their ends. | Run `reprise token revoke --user NAME`. | `TestALeaversScheduleStopsWithinAWeek` |
+| `token revoke --user` succeeds without reaching the archive if that person's tokens were revoked before, and by the code, if they have none. A restore then starts their schedules again. `--free-name` has no notice either. | Repeat it after a restore or a recovery. | `TestAUsersRevocationIsArchivedThoughTheirTokenWasRevokedBefore` |
 | A `Share`, a `RevokeToken` for a user or a `ChangeTopology` that names no version can undo a later one, if the network holds it up. Before `cluster finalize`, so can [any drain or resume of an agent](bugs/a-late-drain-undid-a-resume.md). | [Name the version](../docs/api.md#errors-and-retries), as the clients do. | |
 | A removed node's disk can [yield the cluster's keys](credentials.md), and it can [join again](joining.md) by a token that it did not join with, or any from before `cluster finalize`. Clients never hear that a journal node's key is revoked. Only a person's last logout ends a refresh token. A bucket whose versioning is suspended keeps deleted history unannounced, unless the nodes may ask it. | Revoke the token, and replace the keys. Grant `s3:GetBucketVersioning`. | `TestAMachineThatJoinedBeforeTheSwitchStaysOutOnceItIsRemoved` |
 | A job's readers get [every file that its steps wrote](kept-files.md#who-may-read-them) in its folders, and see the names and hashes of the others that it left on a runner. Logs from before semantics 7 have hashes of the other files in a script's folder. | Write secrets in `/tmp`. | `test_nor_are_the_names_of_those_files` |
@@ -66,7 +67,7 @@ The rest only delay or refuse work.
 | Before `cluster finalize`, a lane of three or five replicas [stops](zones.md#limits) if a zone is lost just as a replica moves within that zone. | Bring back the old or the new replica. |
 | If two of a part's workers are cut off together with their lane's leader, both [go back to a checkpoint](fence.md#limits). That takes a cut of over 3 s, or 1 s in a lightly used lane. Messages were delayed by 5 to 12 s. | Keep workers in separate zones. |
 | While one lane is down, [some things still grow](long-outages.md#what-still-grows): each replica's memory by 14 MB an hour, and with many short jobs, the archive with the square of the time (`TestABaseDoesNotGrowWithTheJobsThatHaveEndedInAStall`). An owner's arrays and schedules run at most 32 new members. Before `cluster finalize`, jobs in other lanes stop once they have sent each other 64 MiB. | Bring the lane back. |
-| A full disk [may not free itself](full-disks.md#limit) if jobs have computed over 64 MiB more state than they were sent since the last lasting checkpoint, or if a long stall let none be stored. | [Make room on it](../docs/recovery.md#a-full-disk). |
+| A full disk [may not free itself](full-disks.md#limit) if jobs have computed over 64 MiB more state than they were sent since the last lasting checkpoint, if they send each other [over 128 MiB more](bugs/a-refused-crossing-kept-disks-full.md) before the next is stored, or if a long stall let none be stored. | [Make room on it](../docs/recovery.md#a-full-disk). |
 | On 400 separate machines, messages [took about 200 ms](separate-machines.md) for the seven seconds that a run had left after a leader's death. The cause is unknown. | Nothing is known to help. |
 | A worker that returns runs a part of about 50 MB [from the older checkpoint](catching-up.md#with-much-state), since the early one takes over 5 s to store. | Split the part. |
 
@@ -76,6 +77,7 @@ The rest only delay or refuse work.
 |---|---|
 | A node that is left over from an abandoned recovery [stops the cluster that it was copied from](lineages.md#second-reading-of-ended-lineages-kept-logs-and-receipts), if it reaches that cluster. | Start the journal nodes with `--accept-loss`. Rehearse with a restore, and never with a recovery. |
 | A restored node can log that a checkpoint is lost, although that lies before the horizon and nothing needs it. | Run `reprise replay --archive`. |
+| A founder that restarts just after a lane has left it, while that lane is down, can say that the founding was interrupted. That is not traced. | Bring the lane back. |
 | After a recovery that had neither the archive nor a node's list of past jobs, [lists of jobs fail](limits.md#lists-without-an-archive-or-a-catalog). | Bring the archive back. |
 | A recovery cannot be repeated from the old folders once [deleting old history](horizon.md#limits) has removed their last copy of the list of past jobs. | Delete no history until you are content with a recovery. |
 | A restored cluster copies the old archive. If that archive is [wholly gone](bugs/a-copy-never-ended-once-the-old-archive-had-lost-an-object.md) before then, or its horizon passes the restore, the copying never ends. | Keep the old archive until the copying has ended. |

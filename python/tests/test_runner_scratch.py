@@ -42,3 +42,16 @@ def test_steps_that_change_scratch_files_are_skipped(submit):
 )
 def test_one_whose_files_are_more_than_their_bytes_runs_again(submit, source):
     assert resumed(submit, source) == [True, 1]
+
+
+# In shared memory, a write to a page that is already mapped moves no time.
+@pytest.mark.known_bug("the write is lost")
+def test_so_does_one_that_writes_through_a_memory_map(submit):
+    source = """
+import mmap
+P('/tmp/work/table').write_text('0')
+sys.table = mmap.mmap(os.open('/tmp/work/table', os.O_RDWR), 0)
+sys.table[0:1] = b'0'
+def work(): sys.table[0:1] = b'1'
+"""
+    assert resumed(submit, source)[0], "the write is lost"

@@ -275,6 +275,7 @@ from, and *early trials* are the measurements behind it.
 | [checker-failures](checker-failures.md) | Six failures of the outside checker, and whether it or the product was wrong |
 | [promise-check-14](promise-check-14.md) | The record again, with lists of circuits and scripts' folders |
 | [promise-check-15](promise-check-15.md) | The record again, with crossings and bursts |
+| [promise-check-16](promise-check-16.md) | The record again, with swaps and long outages |
 | [finds-after-the-sixth-release](finds-after-the-sixth-release.md) | Three rounds of finds by kind, about half of them caused by fixes |
 | [ci-failures](ci-failures.md) | Every full run of the tests on real clocks, and the cause of each failure |
 | [review](review.md) | What a close reading found that no seed could |

@@ -87,6 +87,8 @@ Forwarding a first copy's crossings through its own leader ([running-ahead](../r
 
 [standby-checker.patch](standby-checker.patch) applies after that one. It adds scenarios for drains and standbys, outlasts the longer silence, and takes the scripts' own folder away again ([promise-check-10](../promise-check-10.md)).
 
+[swaps-checker.patch](swaps-checker.patch) applies after [crossings-checker.patch](crossings-checker.patch). It adds faults in swaps, long outages and ailing nodes, and mends four faults of the checker ([promise-check-16](../promise-check-16.md)).
+
 [distance-checker.patch](distance-checker.patch) applies after that one. It adds scenarios for long round trips, late workers, added lanes and bookings through a loss, and lengthens three more faults ([promise-check-11](../promise-check-11.md)).
 
 [short-faults-checker.patch](short-faults-checker.patch) applies after that one. It also runs those three faults at their earlier length ([promise-check-12](../promise-check-12.md)).

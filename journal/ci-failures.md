@@ -56,3 +56,6 @@ It shared the machine with testers, at a load average of 300 to 650. The simulat
 | `TestAnUnshareAndAHoldOutlastTheHistoryThatHadThem` | It holds up a notice on purpose, and still expected the unshare to be confirmed. That failed every time, and its author had not run the package. |
 | `TestAFileThatALogNamesReadsAsLostAndNotAsUnknown` | [A lagging node denied a file that the log names](bugs/a-lagging-node-denied-a-file-that-the-log-names.md). Fixed in the product. |
 | `test_an_isolated_process_that_keeps_the_lock_is_not_taken_for_paused` | By the code, the command had lost over a tenth of its window of 10 s, and so was rightly not blamed. No log was kept to confirm that. The window is now 40 s. The bug that it guards against loses all of any window. |
+| `test_a_script_survives_a_fault_at_any_moment`, one trial of 200 | The test's own. It reads the angle of a failed job's last command, and took the mark that withdraws a cancelled batch for one. That needs the script's cancellation to come before the job's end. It now passes over such marks. |
+
+In a run of its package alone, at a load of 570, `TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled` got `unavailable`: the starved node had to confirm the token again. The manual says to retry then, and the test now does, within its old bound.

@@ -150,7 +150,8 @@ class Trial:
             else len(runs) <= rerun["commands_matched"]
         )
         # The optimiser may come back to an angle, and the script does not print the evaluation in which it fails.
-        unprinted = [angle_in(str(each.request)) for each in job.commands()][-1:] if status.state == "failed" else []
+        sent = [each.request for each in job.commands()] if status.state == "failed" else []
+        unprinted = [angle_in(request["program"]) for request in sent if not request.get("withdraws")][-1:]
         for program, times in Counter(runs).items():
             angle = angle_in(program)
             assert times <= max(1, done.stdout.count(f"angle {angle:+.4f}") + unprinted.count(angle)), program

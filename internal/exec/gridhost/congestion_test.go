@@ -44,7 +44,8 @@ func TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled(t *testing.T) {
 		if connect.CodeOf(err) == connect.CodeResourceExhausted && strings.Contains(err.Error(), "no job can start") {
 			break
 		}
-		if err != nil || submitted > 20_000 { // each takes an epoch at least
+		// A starved node may have to confirm the token again, and asks for a retry meanwhile.
+		if err != nil && connect.CodeOf(err) != connect.CodeUnavailable || submitted > 20_000 { // each takes an epoch at least
 			t.Fatalf("after %d more jobs: %v", submitted, err)
 		}
 	}

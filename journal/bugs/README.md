@@ -30,6 +30,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A call and its retry differed if a service passed the address on](an-address-passed-on-by-a-service.md)
 - [A call got the reply to another job's message](a-call-got-another-jobs-reply.md)
 - [A called service was not heard, and then an uncalled one was](a-shared-service-is-not-heard.md)
+- [A demotion was confirmed in silence](a-demotion-was-confirmed-in-silence.md)
 - [A dependent's results counted as its arguments](a-dependents-results-counted-as-arguments.md)
 - [A failed look-up passed for a refusal](a-failed-look-up-passed-for-a-refusal.md)
 - [A hold of a large study gave up halfway](a-hold-of-a-large-study-gave-up-halfway.md)
@@ -59,12 +60,14 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A retry was refused once its job's payer had changed](a-retry-is-refused-after-a-change-of-payer.md)
 - [A revocation that failed a whole batch](a-revocation-that-failed-a-batch.md)
 - [A revoked token wrote through a pipe](a-revoked-token-wrote-through-a-pipe.md)
+- [A rival split a change to a study](a-rival-split-a-change-to-a-study.md)
 - [A script read a third researcher's traceback](a-script-read-a-third-researchers-traceback.md)
 - [A script's state was never confirmed on an idle cluster](a-script-was-never-confirmed-on-an-idle-cluster.md)
 - [A script's status was confirmed by a look from before the question](a-status-was-confirmed-by-an-earlier-look.md)
 - [A send took the number of a saved one](a-send-took-the-number-of-a-saved-one.md)
 - [A service that was newer than its caller was not heard](a-newer-service-was-not-heard.md)
 - [A slow neighbour made an interrupted script read as running](a-neighbour-kept-an-interrupted-script-running.md)
+- [A sound archive left changes unconfirmed](a-sound-archive-left-changes-unconfirmed.md)
 - [A stranger kept an expired script](a-stranger-kept-an-expired-script.md)
 - [A stranger's reply ended a session's stream](a-strangers-reply-ended-a-stream.md)
 - [A stream was not told of a loss on a lane that lagged](a-loss-on-a-lane-that-lags.md)
@@ -160,6 +163,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 ## `internal/core/cell`
 
 - [A bad call ended a busy service](a-bad-call-ended-a-busy-service.md)
+- [A brake failed a job](a-brake-failed-a-job.md)
 - [A caller made a service too large to undo](a-caller-made-a-service-too-large-to-undo.md)
 - [A caller's flood ended a service](a-callers-flood-ended-a-service.md)
 - [A checkpoint after a long top level](checkpoint-after-a-long-top-level.md)
@@ -213,6 +217,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Stated times pass a request that is first in the queue](later-stated-times-pass-a-request.md)
 - [Stated times stayed in an old period](stated-times-stayed-in-an-old-period.md)
 - [The faults of failing jobs had no bound](faults-of-failing-jobs.md)
+- [Time that was lost to a drain, or inside a sweep, was charged](time-lost-to-a-drain-was-charged.md)
 - [Windows and lists of names had no bound in sum](windows-and-names-without-bound.md)
 - [`abort_owner` spared arrays and waiting jobs](abort-owner-spared-arrays-and-waiting-jobs.md)
 
@@ -239,11 +244,11 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A device that was still at work counted as idle](a-device-at-work-counted-as-idle.md)
 - [An agent ignored a step of time that came behind a gap](a-step-of-time-behind-a-gap.md)
 - [An agent kept each released window until its booked end](released-windows-kept.md)
+- [An agent that outlived its provider let a command run twice](a-dead-providers-agent-let-a-command-run-twice.md)
 - [An agent that slept ran windows that were long over](agent-that-slept.md)
 - [Commands ran after they were cancelled](cancelled-commands-ran.md)
 - [Results were lost while they were being passed on](an-outage-overtook-returned-results.md)
 - [The largest settings and outcome stopped the agent](largest-settings-stop-agent.md)
-- [Time that was lost to a drain, or inside a sweep, was charged](time-lost-to-a-drain-was-charged.md)
 - [Whether the last command had failed was lost](a-verdict-on-the-last-command-was-lost.md)
 
 ## `internal/device/analog`
@@ -290,6 +295,9 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 
 ## `internal/exec/gridhost`
 
+- [A dying standby hid an outage, and a losing one touched the devices](a-dying-standby-hid-an-outage.md)
+- [A hung standby shut out a sound one](a-hung-standby-shut-out-a-sound-one.md)
+- [A late copy of an agent's drain undid a resume](a-late-drain-undid-a-resume.md)
 - [A planned change of agent killed work](a-planned-change-of-agent-killed-work.md)
 - [A second start evicted a holder behind a cut link](a-second-start-evicted-a-holder-behind-a-cut-link.md)
 - [A takeover did not happen, or did harm by waiting](a-takeover-stalled.md)
@@ -381,6 +389,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Two processes could both create one object in a folder](objects-created-twice-in-a-folder.md)
 - [Two runs of one lineage were joined in the archive](two-runs-met-in-one-lineage.md)
 - [What the horizon kept was not written again](what-a-record-kept-was-not-written-again.md)
+- [While a stall's backlog was archived, a restore ended where the stall did](a-restore-ended-where-a-stall-did.md)
 
 ## `internal/history/catalog`
 
@@ -433,6 +442,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A full archive could not be freed](a-full-archive-could-not-be-freed.md)
 - [A held job's log failed across the horizon](a-held-log-failed-across-the-horizon.md)
 - [A held log lost its rejections](a-held-log-lost-its-rejections.md)
+- [A lagging node denied a file that the log names](a-lagging-node-denied-a-file-that-the-log-names.md)
 - [A loss that a restore had accepted was missed again](an-accepted-loss-was-missed-again.md)
 - [A lost file read as unknown](a-lost-file-read-as-unknown.md)
 - [A partial restore stopped at a lost ancestor, or at a damaged byte](a-partial-restore-stopped-at-an-ancestor-or-at-damage.md)
@@ -503,6 +513,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A leader committed an entry that its ledger refused](leader-committed-what-its-ledger-refused.md)
 - [A newcomer missed the pass](a-newcomer-missed-the-pass.md)
 - [A quick repeat showed an ended job as running](a-quick-repeat-showed-an-ended-job-as-running.md)
+- [A refused crossing kept disks full](a-refused-crossing-kept-disks-full.md)
 - [A reply that one worker withheld was neither passed nor told](a-reply-that-one-worker-withheld.md)
 - [A researcher with several requests waiting got no turn](a-researcher-with-several-requests-got-no-turn.md)
 - [A shrunken window shut out newcomers](a-shrunken-window-shut-out-newcomers.md)
@@ -688,7 +699,6 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [Three of the simulator's checks blamed a right system](three-checks-blamed-a-right-system.md)
 - [Two checks asked too much of an agent](two-checks-asked-too-much-of-an-agent.md)
 - [Waiting for a lost machine](waiting-for-a-lost-machine.md)
-- [While a stall's backlog was archived, a restore ended where the stall did](a-restore-ended-where-a-stall-did.md)
 - [Windows after a dead agent's lease waited a minute](windows-after-a-dead-agents-lease-waited-a-minute.md)
 - [Windows ran late after a long stop](windows-run-late-after-a-stop.md)
 - [Windows ran late after a power cut had set the clocks back](windows-ran-late-after-clocks-were-reset.md)
@@ -713,7 +723,6 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A removed node's word came before the news of its removal](a-removed-nodes-word-came-before-its-removal.md)
 - [A revoked key or token kept what it had open](revoked-credentials-kept-what-was-open.md)
 - [A revoked token worked for a moment after a recovery](a-revoked-token-worked-for-a-moment.md)
-- [An agent that outlived its provider let a command run twice](a-dead-providers-agent-let-a-command-run-twice.md)
 - [An interrupted founding never archived](an-interrupted-founding-never-archived.md)
 - [An unfinished write made a new archive look begun](an-unfinished-write-began-a-lineage.md)
 - [An unmounted mount point became the archive](a-mount-point-became-the-archive.md)
@@ -773,6 +782,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A rerun's larger batch came out of order](a-reruns-larger-batch-came-out-of-order.md)
 - [A session changed its device in silence](a-session-changed-its-device.md)
 - [A stand-in lost its handle](a-stand-in-lost-its-handle.md)
+- [A window that ran out before its agent's restart waited a minute](an-orphaned-window-waited-a-minute.md)
 - [An unchanged rerun finished later, with another result](a-rerun-finished-later.md)
 - [An unchanged rerun missed a service's end](a-rerun-missed-a-services-end.md)
 - [An unchanged rerun missed a window's close](a-rerun-missed-a-windows-close.md)
@@ -858,6 +868,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A backend for one device ran circuits on another](backend-ran-on-another-device.md)
 - [A backend that was forked by default missed its provider's changes](a-forked-simulator-missed-changes.md)
 - [A backend that was forked unasked gave wrong shots, or hung](a-backend-forked-unasked.md)
+- [A backup made a crash's mode the user's](a-backup-made-a-crashs-mode-the-users.md)
 - [A booking overrode a run's needs](a-booking-overrode-a-runs-needs.md)
 - [A booking that had moved grew when it took its rest](a-moved-booking-grew.md)
 - [A breakpoint missed spawned workers](a-breakpoint-missed-spawned-workers.md)
@@ -901,6 +912,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A joint booking was found again as its first device](session-joint-ids.md)
 - [A killed `submit` left part of its batch running](a-killed-submit-left-part-of-its-batch.md)
 - [A large outcome ended its session](a-large-outcome-ended-its-session.md)
+- [A log behind a link stopped a resume](a-log-behind-a-link-stopped-a-resume.md)
 - [A long item could not start](a-long-item-could-not-start.md)
 - [A mended exception shifted a script's requests](a-mended-exception-shifted-a-scripts-requests.md)
 - [A metric's CSV stopped at 100 jobs](a-metrics-csv-stopped-at-100-jobs.md)
@@ -919,6 +931,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A pickled handle held its token](a-pickle-held-its-token.md)
 - [A plain confirmation cost a script its booking](a-plain-confirmation-cost-a-script-its-booking.md)
 - [A pool that does not fork could not be given a job](python-pickled-handles.md)
+- [A pool's program left its draft](a-pools-program-left-its-draft.md)
 - [A private run joined a shared booking](a-private-run-joined-a-shared-booking.md)
 - [A process pool's callbacks overlapped](a-process-pools-callbacks-overlapped.md)
 - [A program began in the crash's folder](a-program-began-in-the-crashs-folder.md)
@@ -933,6 +946,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A refused send changed a connection's origin](a-refused-send-changed-a-connections-origin.md)
 - [A register that was stored in a bit kept its lowest bit](a-store-kept-the-lowest-bit.md)
 - [A rejected request was never answered](session-rejected-request.md)
+- [A renamed folder lacked what the job had removed](a-renamed-folder-lacked-what-the-job-had-removed.md)
 - [A repeated `submit` called its job cancelled](a-repeated-submit-called-its-job-cancelled.md)
 - [A reply from another part made a Python connection drop replies](python-reply-from-another-part.md)
 - [A repository stayed behind when a resume moved its folder](a-repository-stayed-behind-in-a-resume.md)
@@ -952,11 +966,13 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A resume probed the crash's files](a-resume-probed-the-crashs-files.md)
 - [A resume ran saved steps on later files](a-resume-ran-saved-steps-on-later-files.md)
 - [A resume took back results, but not their marks](a-resume-took-back-results-but-not-their-marks.md)
+- [A resume wiped out its skipped steps' rows](a-resume-wiped-out-its-skipped-steps-rows.md)
 - [A resume wrote through a link](a-resume-wrote-through-a-link.md)
 - [A resume's copy failed its job for good](a-resumes-copy-failed-its-job.md)
 - [A retrieved result was named after another device](a-retrieved-result-named-another-device.md)
 - [A routed loop jumped past its swaps](a-routed-loop-jumped-past-its-swaps.md)
 - [A run took its booking's readers](a-run-took-its-bookings-readers.md)
+- [A runner held printed lines uncounted](a-runner-held-printed-lines-uncounted.md)
 - [A runner restarted a script without end](a-runner-restarted-a-script-without-end.md)
 - [A runner without a sandbox dropped a changed large input](a-runner-dropped-a-changed-large-input.md)
 - [A sampler read missing shots as zeros](sampler-read-missing-shots-as-zeros.md)
@@ -999,6 +1015,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A stated start was refused as late after an idle epoch](a-first-release-booking-was-refused-as-late.md)
 - [A status did not equal its name](a-status-did-not-equal-its-name.md)
 - [A step returned a copy of the script's object](a-step-returned-a-copy-of-the-scripts-object.md)
+- [A step that changed /tmp was computed again](a-step-that-changed-tmp-was-computed-again.md)
 - [A step with scratch files lost its result to random names](a-step-with-scratch-files-lost-its-result-to-random-names.md)
 - [A step's entry held the user's token](a-steps-entry-held-the-users-token.md)
 - [A step's view became a copy](a-steps-view-became-a-copy.md)
@@ -1035,6 +1052,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [An overlong command was tried again on a busy machine](an-overlong-command-was-tried-again.md)
 - [Another folder's files passed for the job's](another-folder-passed-for-the-jobs.md)
 - [Another program's large file stopped a resume](anothers-large-file-stopped-a-resume.md)
+- [Another run passed for a script's program](another-run-passed-for-a-scripts-program.md)
 - [Bad cells and inline dependencies got a library's error](bad-cells-and-dependencies-got-a-librarys-error.md)
 - [Cancelled commands started when their device came back](session-cancelled-commands-started.md)
 - [Close noise factors inflated small terms](close-noise-factors-inflated-terms.md)
@@ -1056,6 +1074,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [One failed circuit hid a Cirq batch](one-failed-circuit-hid-a-cirq-batch.md)
 - [One failed status call cancelled a sound job](one-failed-status-cancelled-a-job.md)
 - [One node with an old certificate stopped a Python client](python-one-untrusted-node.md)
+- [One throttled request let two of a vendor's jobs overlap](one-throttled-request-let-two-jobs-overlap.md)
 - [Only the first failed question was repeated](only-the-first-failed-question-was-repeated.md)
 - [Outcomes of an untrusted session were returned as sound](outcomes-of-an-untrusted-session.md)
 - [Paths stayed with another runner's packages](paths-stayed-with-another-runners-packages.md)
@@ -1181,6 +1200,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A replica that could not write was worse than a dead one](a-stuck-disk-passed-for-a-working-one.md)
 - [A restore of a restored cluster ended earlier than that had begun](a-young-restore-ended-early.md)
 - [A resume changed a file twice](a-resume-changed-a-file-twice.md)
+- [A resume copied a colleague's data](a-resume-copied-a-colleagues-data.md)
 - [A resume drew its samples again](a-resume-drew-its-samples-again.md)
 - [A resume dropped the last save](a-resume-dropped-the-last-save.md)
 - [A resume lost its copy of the files](a-resume-lost-its-copy.md)

@@ -154,3 +154,7 @@ Those leaders had mostly lost under 15% to their hosts, though one had lost a th
 The links' queues were not measured, and what starts it was not traced. In each of those three, some journal machine lost over half its time.
 
 **A wrong guess.** After three runs it looked like a regression, and then like the two missing lanes. The release's second run ended the first, and a run with nine lanes the second.
+
+## What the fixes at the limits cost
+
+The calm reference load (`corvane`, five journal nodes, 12 s) ran three times on each commit, in turn, on an idle machine of 32 cores. Its route p99 was 11.4, 11.5 and 12.2 ms at 126d1cfa, and 12.5, 11.5 and 12.5 ms at d04e8989, before them. The system took 15.6 to 15.9 cores, against 15.9 to 16.5. All checks passed. So they cost nothing that shows there. The hard cases were not timed again.

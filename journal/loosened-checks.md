@@ -339,7 +339,7 @@ The other changes add tests, remove marks or follow a new name.
 
 ## Since d04e8989
 
-A second reader (a model), who wrote none of them, read every change to an existing test or check. Verdicts are by reading, unless a row names a trial. Nobody else has read the restorations. No fixture has changed.
+A second reader (a model), who wrote none of them, read every change to an existing test or check. Verdicts are by reading, unless a row names a trial. Another such reader judged the restorations and the later changes, in the last seven rows. No fixture has changed.
 
 | Test or check | Verdict | Why |
 |---|---|---|
@@ -360,5 +360,12 @@ A second reader (a model), who wrote none of them, read every change to an exist
 | A distant archive may lag by 5 s, not 2 minutes; a study's hold must also succeed; a slow disk must be named | Stricter | |
 | The test of refusals at once passed without any refusal | Mended | It now demands some. |
 | The tests that left with the line of submissions, and with an agent's saving after its provider's death | As strict | The first tested code that is gone. The second are back with that code, or have stricter heirs. The test of a quick repeat only lost its mark. |
+| The restorations and the narrowed excuse above | Stricter | Each adds a demand or takes an excuse away. The narrowed one accepts any request for a folder once the user has edited a file there. |
+| An unshare whose notice the test holds up must go unconfirmed | The old was outdated | It demanded a confirmation that a restore could undo. The new one demands that very error, and all that followed. |
+| Three tests of scripts are marked again: rows of a table begun anew, steps that change `/tmp`, and a log behind a link | **Looser, since their fixes are out** | The old were right, and the bugs are open. Each keeps one case, and the rest left with the code. The stop for a log's repeated lines gained a case. |
+| The tests of one standby at a time, and of a vendor's denial after 30 s, are gone | The old demanded rules that did harm | Their heirs show [that](bugs/a-hung-standby-shut-out-a-sound-one.md) [harm](bugs/one-throttled-request-let-two-jobs-overlap.md). The two bugs that are open again have **no marked test**. |
+| An isolated process that keeps the lock has a window of 40 s, not 10 | **Looser in time** | It still catches a process that is taken for paused throughout, but now lets 4 s be misjudged, not 1. [The failure's cause](ci-failures.md) was inferred, so the old test is not shown to be wrong. |
+| The crash trials pass over withdrawals when they seek a failed job's last angle | The old was wrong | A withdrawal has no program. Still only one command is excused. |
+| The test of too many unsettled decisions retries on `unavailable` | The old was wrong, but the excuse is **wide** | The manual says to retry. The refusal is still demanded, within as many requests. But any `unavailable` passes, not only a token's. |
 
 The other changes add tests, remove marks or follow a new name. A dozen of the new tests on a real clock were repeated 6 to 30 times on crowded cores, and none failed.

@@ -13,7 +13,7 @@ A link leads to the cause, and to what has been tried. [Concepts](../docs/concep
 | A large file [can hold back the archive](bugs/a-large-file-held-back-a-lane.md) of its lane if its holder restarts, or got it from another holder. `reprise cluster` says so after 20 s. | Give the store more bandwidth. | `TestALargeFileHoldsBackNoSegmentAfterItsHoldersRestart` |
 | A bucket that takes over about 0.55 s for each request [falls ever further behind](bugs/a-slow-bucket-fell-behind.md). At 0.5 s, one restore lost 21 s. | Use a nearer one. | `TestAStoreThatTakesASecondForEachRequestKeepsUp` |
 | Files that were only on a lane which lost every replica [are lost](bugs/a-restore-was-silent-about-a-dead-lanes-files.md), and the restore names their jobs. `replay --archive` only warns if a restore would need `--partial` because a lane is behind, or a deleted tail has an earlier one left. It misses a file of an earlier release whose claim is lost too. | Read its warnings, and rehearse with a restore. | |
-| While the archive is down, some changes [report success](bugs/an-unshare-did-not-say-that-it-was-unarchived.md) although a recovery or restore would undo them: removing a node, revoking its key, a script's own hold, and any by a client of the last release. | Repeat recent changes afterwards. | |
+| While the archive is down, some changes [report success](bugs/an-unshare-did-not-say-that-it-was-unarchived.md) although a recovery or restore would undo them: removing a node, revoking its key, freeing a user's name, a script's own hold, and any by a client of the last release. | Repeat recent changes afterwards. | |
 | On one machine, history [goes into the folder beneath](limits.md#an-archive-beneath-a-missing-mount) an archive's disk that is mounted by hand, if that is missing at first use. | List the mount in `/etc/fstab`. | `TestNoArchiveBeginsBeneathAMountThatIsMadeByHand` |
 | Before `cluster finalize`, the old cluster's horizon [deletes the history](bugs/a-restore-without-a-copy-lost-its-history.md) of one that was restored with `--no-copy`. | Let the restore copy. | |
 | A copy of the founding `client.json` that only the libraries have used [keeps its right to found](limits.md#a-copy-of-the-right-to-found). The advice to run `cluster lost` can name a node that is still booting. | Keep no copy. Name only a machine whose disk is gone. | `TestACopyOfTheRightFoundsNothingWhereNoTraceIsLeft` |

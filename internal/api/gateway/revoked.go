@@ -3,11 +3,13 @@ package gateway
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/gen/journalpb"
+	"github.com/reprise-grid/reprise/internal/platform/pki"
 )
 
 // withLostRevocations adds the revocations that a recovery may have given up, which the grid lacks until [Gateway.RevokeAgain] has saved them.
@@ -23,4 +25,30 @@ func (c Config) withLostRevocations(load access.Load) access.Load {
 		}
 		return tokens, partial, err
 	}
+}
+
+// A user's revocation travels in the notice of a token that it has ended, and is repeated if the grid lacks the end of that token.
+// One that ends no token makes a mark for this: a token that nobody has, and that is revoked at once.
+const markPrefix = "mark-"
+
+func isMark(t *journalpb.Token) bool { return strings.HasPrefix(t.Id, markPrefix) }
+
+// markRevocation follows the saving of a user's revocation.
+func (g *Gateway) markRevocation(ctx context.Context, user string) error {
+	hash := pki.HashToken(pki.NewToken())
+	notice := &journalpb.Token{Id: markPrefix + hash.ID(), User: user, Hash: hash[:], WithUser: true}
+	err := g.controlAsNode(ctx, revocation(inGrid(notice))...)
+	if err == nil {
+		g.tokens.Revoked(ctx, notice)
+	}
+	return err
+}
+
+// inGrid returns the token that a notice tells of. A mark is not the user's, since a token would take their name.
+func inGrid(notice *journalpb.Token) *journalpb.Token {
+	token := proto.CloneOf(notice)
+	if token.WithUser = false; isMark(token) {
+		token.User = token.Id
+	}
+	return token
 }

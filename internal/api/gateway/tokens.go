@@ -48,7 +48,7 @@ func (g *Gateway) tokensWith(ctx context.Context, id string) ([]*journalpb.Token
 		return nil, err
 	}
 	answer, err := g.uplink.Query(ctx, &journalpb.Query{Kind: &journalpb.Query_Tokens{Tokens: true}, TokenId: id})
-	tokens := answer.GetTokens()
+	tokens := slices.DeleteFunc(slices.Clone(answer.GetTokens()), isMark)
 	if bootstrap := g.tokens.Bootstrap(); bootstrap != nil && findToken(tokens, bootstrap.Id) == nil {
 		tokens = append([]*journalpb.Token{bootstrap}, tokens...)
 	}
@@ -114,9 +114,7 @@ func (g *Gateway) RevokeAgain(ctx context.Context, tokens []*journalpb.Token) er
 		if err == nil && !held.GetRevoked() {
 			controls := revocation(token)
 			if token.WithUser { // It comes first, since a revocation that is saved is not repeated.
-				plain := proto.CloneOf(token)
-				plain.WithUser = false
-				controls = append([]*journalpb.Control{forgetUser(token.User)}, revocation(plain)...)
+				controls = append([]*journalpb.Control{forgetUser(token.User)}, revocation(inGrid(token))...)
 			}
 			err = g.controlAsNode(ctx, controls...)
 		}
@@ -231,6 +229,9 @@ func (g *Gateway) RevokeToken(ctx context.Context, r *connect.Request[reprisev1.
 		}
 		if err = firstInvalid(access.CheckUser("user", user)); err == nil {
 			err = g.control(ctx, controls...)
+		}
+		if err == nil && !slices.ContainsFunc(ending, func(t *journalpb.Token) bool { return !t.Revoked }) {
+			err = g.markRevocation(ctx, user)
 		}
 	}
 	return respond(&reprisev1.RevokeTokenResponse{Unarchived: err == nil && g.tokens.Unarchived()}, err)

@@ -59,3 +59,5 @@ It shared the machine with testers, at a load average of 300 to 650. The simulat
 | `test_a_script_survives_a_fault_at_any_moment`, one trial of 200 | The test's own. It reads the angle of a failed job's last command, and took the mark that withdraws a cancelled batch for one. That needs the script's cancellation to come before the job's end. It now passes over such marks. |
 
 In a run of its package alone, at a load of 570, `TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled` got `unavailable`: the starved node had to confirm the token again. The manual says to retry then, and the test now does, within its old bound.
+
+At a load of 500, `TestNoMethodOutlastsItsCallersAccessByAnyRoute` showed [a reply that left after a revocation](bugs/a-stream-went-on-for-a-second-after-an-unshare.md), which is fixed in the product. `TestAZoomedPlotDoesNotSayWhereTheRunEnds` cut its span 500 ms before the time at which the grid heard of the job's end, which can be later still. It now takes the time from the job's log.

@@ -8,6 +8,6 @@
 
 **Fix.** One interceptor judges both. A stream may rest on thousands of jobs, so it judges them again only when the node has heard of an amendment. The lease remains for idle streams, and for changes of a project's members.
 
-**Test.** `TestAStreamsAnswerIsJudgedAsItLeaves`. `TestNoMethodOutlastsItsCallersAccessByAnyRoute` takes its methods from the API's descriptors, so a new one is tried at once. It uses four protocols, batches and pipes, one's own and another's, and three nodes. It found nothing else. It does not cover the routes for files and runners, or the web page's proxy.
+**Test.** `TestAStreamsAnswerIsJudgedAsItLeaves`. `TestNoMethodOutlastsItsCallersAccessByAnyRoute` takes its methods from the API's descriptors, so a new one is tried at once. It uses four protocols, batches and pipes, one's own and another's, and three nodes. On a starved machine it also showed a reply that left just after its node knew of a revocation, since a request hears of that through another goroutine. So each message now looks at the token itself. The test does not cover the routes for files and runners, or the web page's proxy.
 
 **Cost.** One atomic read for each message of a stream.

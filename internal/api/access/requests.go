@@ -77,12 +77,30 @@ func (t *Tokens) identify(ctx context.Context, header http.Header, lastKnown, fo
 		ctx = context.WithValue(ctx, plainKey{}, true)
 	}
 	ctx, cancel := context.WithCancelCause(withCaller(ctx, caller, author))
+	ctx = context.WithValue(ctx, validityKey{}, validity{g.valid, cancel})
 	stop, stopWatching := context.AfterFunc(g.valid, func() { cancel(context.Cause(g.valid)) }), func() bool { return false }
 	stopRenewing := t.watchExpiry(ctx, cancel, g, key)
 	if !lastKnown {
 		stopWatching = t.watch(ctx, cancel, confirmed)
 	}
 	return ctx, func() { stop(); stopWatching(); stopRenewing(); cancel(nil) }, nil
+}
+
+type validityKey struct{}
+
+type validity struct {
+	grant context.Context
+	end   context.CancelCauseFunc
+}
+
+// MustBeValid fails, and ends the request, if the node knows that its token has ended. Otherwise the request ends only a moment later.
+func MustBeValid(ctx context.Context) error {
+	v, has := ctx.Value(validityKey{}).(validity)
+	if !has || v.grant.Err() == nil {
+		return nil
+	}
+	v.end(context.Cause(v.grant))
+	return context.Cause(v.grant)
 }
 
 // refusalError turns away a token that the cluster knows.

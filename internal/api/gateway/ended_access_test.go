@@ -243,10 +243,16 @@ func (e *endedAccess) pipe(as *client.Client, token string) func(*reprisev1.JobC
 
 func TestAStreamsAnswerIsJudgedAsItLeaves(t *testing.T) {
 	t.Parallel()
+	for name, want := range map[string]error{"a name is unshared": errUnshared, "a token is revoked": access.ErrRevoked} {
+		t.Run(name, func(t *testing.T) { judgeALaterAnswer(t, endsOfAccess[name], want) })
+	}
+}
+
+func judgeALaterAnswer(t *testing.T, endAccess func(*endedAccess), want error) {
 	c := startCluster(t)
 	ada, _ := c.researcher("ada")
 	bob, token := c.researcher("bob")
-	e := &endedAccess{testCluster: c, ada: ada, bob: bob}
+	e := &endedAccess{testCluster: c, ada: ada, bob: bob, token: token}
 	e.job = must(ada.Submit(t.Context(), &reprisev1.SubmitRequest{Source: echoProgram, Spec: &reprisev1.JobSpec{ReadableBy: []string{"bob"}}})).Id
 	e.awaitAtEveryNode(false)
 	g := c.gateways[0]
@@ -259,11 +265,11 @@ func TestAStreamsAnswerIsJudgedAsItLeaves(t *testing.T) {
 	ctx.Value(relianceKey{}).(*reliance).jobs = map[uint64]bool{e.job: true}
 	err = answerJudge{g}.WrapStreamingHandler(func(_ context.Context, stream connect.StreamingHandlerConn) error {
 		must(0, stream.Send(nil))
-		endsOfAccess["a name is unshared"](e)
+		endAccess(e)
 		e.awaitAtEveryNode(true)
 		return stream.Send(nil)
 	})(ctx, nowhere{})
-	if !errors.Is(err, errUnshared) {
+	if !errors.Is(err, want) {
 		t.Errorf("the later answer met %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
 )
 
 // mayAnswer judges an answer by the sharing that is in force as it leaves.
@@ -54,7 +55,9 @@ type judgedStream struct {
 }
 
 func (s *judgedStream) Send(answer any) error {
-	if heard := s.g.known.amendments.Load(); heard != s.amendments {
+	if err := access.MustBeValid(s.ctx); err != nil {
+		return err
+	} else if heard := s.g.known.amendments.Load(); heard != s.amendments {
 		if err := s.g.mayAnswer(s.ctx, answer); err != nil {
 			return err
 		}

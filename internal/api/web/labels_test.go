@@ -38,7 +38,8 @@ func TestAShortRunIsLegibleBesideALongOneAndBothEndAtTheirLastValues(t *testing.
 func TestAZoomedPlotDoesNotSayWhereTheRunEnds(t *testing.T) {
 	c := startCluster(t)
 	job := finish(t, c.Client, "", "def main(args):\n    emit('n', 1)\n    sleep(1)\n    emit('n', 2)\n")
-	b := browse(t, c, url.QueryEscape(fmt.Sprintf("jobs/%d?from=%d&to=%d", job.Id, job.SubmittedAt.AsTime().UnixMilli()-1, job.EndedAt.AsTime().UnixMilli()-500)))
+	first := c.Logs(&reprisev1.LogsRequest{Job: job.Id, Kinds: []string{"telemetry"}, Follow: true})[0].Time.AsTime()
+	b := browse(t, c, url.QueryEscape(fmt.Sprintf("jobs/%d?from=%d&to=%d", job.Id, job.SubmittedAt.AsTime().UnixMilli()-1, first.UnixMilli()+500)))
 	b.sees("figcaption", "1 is the last in this span")
 	b.click("button", "Whole job")
 	b.sees("figcaption", "ends at 2")

@@ -55,6 +55,7 @@ Each page says how a bug showed, its cause, its fix and its test. It is listed u
 - [A recovery revived a leaver's schedules](a-recovery-revived-a-leavers-schedules.md)
 - [A refused person's schedules ran on](a-refused-persons-schedules-ran-on.md)
 - [A replay called a lost majority an internal error](a-replay-called-a-lost-majority-a-bug.md)
+- [A restore started a leaver's schedules again](a-restore-started-a-leavers-schedules-again.md)
 - [A resumed watcher saw a job go backwards](a-resumed-watcher-went-backwards.md)
 - [A retry read a long log anew](a-retry-read-a-long-log-anew.md)
 - [A retry was refused once its job's payer had changed](a-retry-is-refused-after-a-change-of-payer.md)

@@ -339,7 +339,7 @@ The other changes add tests, remove marks or follow a new name.
 
 ## Since d04e8989
 
-A second reader (a model), who wrote none of them, read every change to an existing test or check. Verdicts are by reading, unless a row names a trial. Another such reader judged the restorations and the later changes, in the last seven rows. No fixture has changed.
+A second reader (a model), who wrote none of them, read every change to an existing test or check. Verdicts are by reading, unless a row names a trial. Another such reader judged the restorations and the later changes, in the last nine rows. No fixture has changed.
 
 | Test or check | Verdict | Why |
 |---|---|---|
@@ -367,5 +367,7 @@ A second reader (a model), who wrote none of them, read every change to an exist
 | An isolated process that keeps the lock has a window of 40 s, not 10 | **Looser in time** | It still catches a process that is taken for paused throughout, but now lets 4 s be misjudged, not 1. [The failure's cause](ci-failures.md) was inferred, so the old test is not shown to be wrong. |
 | The crash trials pass over withdrawals when they seek a failed job's last angle | The old was wrong | A withdrawal has no program. Still only one command is excused. |
 | The test of too many unsettled decisions retries on `unavailable` | The old was wrong, but the excuse is **wide** | The manual says to retry. The refusal is still demanded, within as many requests. But any `unavailable` passes, not only a token's. |
+| A zoomed plot ends 0.5 s after its first value, not 0.5 s before its job ends | The old was wrong | A job that ended late put the second value in the span. The demands are the same. |
+| The test of a stream's later answer also revokes a token | Stricter | |
 
 The other changes add tests, remove marks or follow a new name. A dozen of the new tests on a real clock were repeated 6 to 30 times on crowded cores, and none failed.

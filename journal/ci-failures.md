@@ -61,3 +61,5 @@ It shared the machine with testers, at a load average of 300 to 650. The simulat
 In a run of its package alone, at a load of 570, `TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled` got `unavailable`: the starved node had to confirm the token again. The manual says to retry then, and the test now does, within its old bound.
 
 At a load of 500, `TestNoMethodOutlastsItsCallersAccessByAnyRoute` showed [a reply that left after a revocation](bugs/a-stream-went-on-for-a-second-after-an-unshare.md), which is fixed in the product. `TestAZoomedPlotDoesNotSayWhereTheRunEnds` cut its span 500 ms before the time at which the grid heard of the job's end, which can be later still. It now takes the time from the job's log.
+
+## ecd404af: passed, in 21 minutes

@@ -366,7 +366,7 @@ A second reader (a model), who wrote none of them, read every change to an exist
 | The tests of one standby at a time, and of a vendor's denial after 30 s, are gone | The old demanded rules that did harm | Their heirs show [that](bugs/a-hung-standby-shut-out-a-sound-one.md) [harm](bugs/one-throttled-request-let-two-jobs-overlap.md). The two bugs that are open again have **no marked test**. |
 | An isolated process that keeps the lock has a window of 40 s, not 10 | **Looser in time** | It still catches a process that is taken for paused throughout, but now lets 4 s be misjudged, not 1. [The failure's cause](ci-failures.md) was inferred, so the old test is not shown to be wrong. |
 | The crash trials pass over withdrawals when they seek a failed job's last angle | The old was wrong | A withdrawal has no program. Still only one command is excused. |
-| The test of too many unsettled decisions retries on `unavailable` | The old was wrong, but the excuse is **wide** | The manual says to retry. The refusal is still demanded, within as many requests. But any `unavailable` passes, not only a token's. |
+| The test of too many unsettled decisions retries while its token is unconfirmed | The old was wrong | The manual says to retry. The refusal is still demanded, within as many requests. At first any `unavailable` passed; the second reader found that wide, and it was narrowed. |
 | A zoomed plot ends 0.5 s after its first value, not 0.5 s before its job ends | The old was wrong | A job that ended late put the second value in the span. The demands are the same. |
 | The test of a stream's later answer also revokes a token | Stricter | |
 

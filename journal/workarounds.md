@@ -133,7 +133,7 @@ The rest only delay or refuse work.
 | If a booking's agent falls silent and the queue then stays busy for two minutes, [the rest of the booking is lost](bugs/a-command-that-never-began-was-unknown.md). | Book again. |
 | While a drain awaits a command on one device, windows on the agent's others pass unused. That time is refunded. | Drain between windows. |
 | Of two standbys, the loser [has called its devices' `check`](bugs/a-hung-standby-shut-out-a-sound-one.md). | Run one standby, or let `check` disturb nothing. |
-| After a crash, a vendor that denies the kit's last job by a plain exception [keeps its device down](bugs/a-forgotten-job-blocked-its-device.md) for up to an hour. | Delete the note that the log names. |
+| After a crash, a vendor that denies the kit's last job by a plain exception [keeps its device down](bugs/a-forgotten-job-blocked-its-device.md) for up to an hour (`test_a_job_that_its_vendor_plainly_denies_keeps_no_device_down`). | Delete the note that the log names. |
 | If a provider's process is killed, or gets a second signal, while it is being stopped with a command running, its agent stays for about 3 s. A restart in that time exits, saying that the data folder is in use. | Start it again. |
 | A mitigated run without a layout fails if a device with a coupling map joins while it waits, and gets it. | Name the device. |
 | A Qiskit device that reports neither a status nor a result [stays down](limits-of-connectors.md#a-backend-that-never-answers). | Its provider checks the equipment, and restarts the agent. |

@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from concurrent import futures
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 from types import SimpleNamespace
 
@@ -379,6 +379,21 @@ def test_one_failed_request_long_after_a_crash_lets_no_jobs_overlap(monkeypatch,
     assert device.run(command(1)).shots == ["01"] * SHOTS
     assert not errors
     assert old.state == JobStatus.CANCELLED
+
+
+@pytest.mark.known_bug("may still run")
+def test_a_job_that_its_vendor_plainly_denies_keeps_no_device_down(monkeypatch, tmp_path):
+    def deny(_):
+        raise QiskitError("no such job")
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    (vendor := Vendor()).retrieve_job = deny
+    (device := BackendDevice("q", vendor))._note.write(Job(vendor, "old"))
+    with suppress(RepriseError):
+        device.check()
+    for path in tmp_path.glob("*/*/*"):
+        os.utime(path, (time.time() - 300,) * 2)
+    device.check()
 
 
 def test_a_job_is_not_forgotten_for_an_error_that_passes():

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/reprise-grid/reprise/api/reprisev1"
+	"github.com/reprise-grid/reprise/internal/api/access"
 	"github.com/reprise-grid/reprise/internal/core/model"
 	"github.com/reprise-grid/reprise/internal/node/local"
 	"github.com/reprise-grid/reprise/internal/node/nodetest"
@@ -45,7 +46,7 @@ func TestJobsAreRefusedWhileTooManyDecisionsAreUnsettled(t *testing.T) {
 			break
 		}
 		// A starved node may have to confirm the token again, and asks for a retry meanwhile.
-		if err != nil && connect.CodeOf(err) != connect.CodeUnavailable || submitted > 20_000 { // each takes an epoch at least
+		if err != nil && !strings.Contains(err.Error(), access.ErrUnconfirmed.Error()) || submitted > 20_000 { // each takes an epoch at least
 			t.Fatalf("after %d more jobs: %v", submitted, err)
 		}
 	}
